@@ -1,9 +1,9 @@
-# One lost segment blocks every later backup and archive (open), and blocked every bill
+# One lost segment blocked every later backup, archive and bill
 
 - **Found by** an independent tester (a model) of the operator's tools. The unreadable bills were found while reproducing it.
-- **Symptom.** After one inverted byte in an unarchived sealed segment of a sole guard, or of all three, `backup` and `audit archive` always fail, and `audit prune` stops at the gap. `usage` failed too, for every period. Requests are served, and `status --check` passes.
-- **Cause.** A replica accepts a range that no peer has, but keeps that knowledge in memory only. The code that reads its directory required one unbroken hash chain.
-- **Fix.** For reads only: a shard's history starts after its last gap, as if the rest were pruned. A query that needs an earlier entry fails, and so does `audit verify`.
-- **Open.** Backups, archives and pruning, reads of the periods before a gap, and a gap in the control log. No change to them was tried. On disk, a lost range looks like one that a peer is about to supply, so accepting every gap would let a backup or an archive of a replica under repair omit history that exists, and let `restore` accept a damaged backup. A fix needs a stored record of lost ranges in data directories, backups and archives.
-- **Test.** `TestPeriodsAfterAMissingSegmentStayReadable`. `TestLostSegmentBlocksNoLaterBackupOrArchive` is expected to fail.
-- **Cost.** A read lists a damaged directory once more.
+- **Symptom.** After one inverted byte in an unarchived sealed segment of a sole guard, or of all three, `backup` and `audit archive` always failed, and `audit prune` stopped at the gap. `usage` failed too, for every period.
+- **Cause.** A replica accepted a range that no peer has, but kept that knowledge in memory only. The code that reads its directory required one unbroken hash chain.
+- **Fix.** A replica writes the range to `sealed/lost` (`FGWALLST`, version 1) once every other member has answered that it lacks it. A member that is down does not count: pruning past its copy would lose that. Backups, archives and pruning pass only recorded ranges, and copy the record. A query reads the segments on one side of a gap, or fails; `audit verify` fails.
+- **Open.** Periods after a gap in the control log. Queries rebuild names, contracts and restores from its first entry. Starting them from a snapshot, which archives lack, was not tried (`TestPeriodsAfterALostControlSegmentStayReadable`).
+- **Test.** `TestLostSegmentBlocksNoLaterBackupOrArchive`, `TestLostRangeIsNeverAnEmptyPeriod`, `TestRangeIsRecordedAsLostOnlyIfEveryMemberLacksIt`, `TestPeriodsAfterAMissingSegmentStayReadable`.
+- **Cost.** A read lists a damaged directory up to twice more. The hash chain does not link the two sides of a gap. Earlier releases ignore the file, and refuse a backup with a gap.

@@ -8,8 +8,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 // findSegmentBeforeSnapshots returns the first sealed segment of a replica, if it precedes every snapshot, so that no
@@ -27,22 +25,40 @@ func findSegmentBeforeSnapshots(t *testing.T, directory string) (path string, fo
 
 func TestLostSegmentBlocksNoLaterBackupOrArchive(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "are missing before", func(t *testing.T) {
-		c, guards := startRestorableDev(t, 1)
-		data := guards[0].DataDirectory
-		var segment string
-		for batch, found := 0, false; !found; batch++ {
-			require.Less(t, batch, 1000, "shard-0 has no snapshot after its second segment")
-			c.sendCompletions(c.file.APIKeys["acme"], fmt.Sprint("batch-", batch), 200)
-			segment, found = findSegmentBeforeSnapshots(t, filepath.Join(data, "shard-0"))
-		}
-		c.stopGuards(guards)
-		require.NoError(t, os.Remove(segment))
-		c.startGuards(guards)
-		c.waitUntilServing()
-		for _, arguments := range [][]string{{"backup"}, {"audit", "archive"}} {
-			_, err := runCommand(t, append(arguments, "--data-dir", data, "--to", t.TempDir())...)
-			assert.NoError(t, err, "%v", arguments)
-		}
-	})
+	c, guards := startRestorableDev(t, 1)
+	data := guards[0].DataDirectory
+	var segment string
+	for batch, found := 0, false; !found; batch++ {
+		require.Less(t, batch, 1000, "shard-0 has no snapshot after its second segment")
+		c.sendCompletions(c.file.APIKeys["acme"], fmt.Sprint("batch-", batch), 200)
+		segment, found = findSegmentBeforeSnapshots(t, filepath.Join(data, "shard-0"))
+	}
+	c.stopGuards(guards)
+	require.NoError(t, os.Remove(segment))
+	_, err := runCommand(t, "backup", "--data-dir", data, "--to", t.TempDir())
+	require.ErrorContains(t, err, "are missing", "no replica has confirmed the loss")
+	c.startGuards(guards)
+	c.waitUntilServing()
+	backup, archive := t.TempDir(), t.TempDir()
+	for target, arguments := range map[string][]string{backup: {"backup"}, archive: {"audit", "archive"}} {
+		output, err := newCommand(t, append(arguments, "--data-dir", data, "--to", target)...).CombinedOutput()
+		require.NoError(t, err, "%v: %s", arguments, output)
+		assert.Contains(t, string(output), "lacks entries 1 to")
+	}
+	require.NotContains(t, c.requireOffline("audit", "prune", "--data-dir", data, "--archive", archive), "deleted 0 ")
+
+	c.stopGuards(guards)
+	require.NoError(t, os.RemoveAll(data))
+	c.requireOffline("restore", "--from", backup, "--name", guards[0].Name, "--data-dir", data)
+	c.startGuards(guards)
+	c.recoverToken(guards[0])
+	c.requireSuccess("restore", "acknowledge")
+	c.waitUntilServing()
+	c.requireFailure("shard-0 was lost or pruned", "usage")
+	for _, source := range [][]string{{"--data-dir", backup}, {"--archive", archive}} {
+		_, err = runCommand(t, append([]string{"usage"}, source...)...)
+		require.ErrorContains(t, err, "shard-0 was lost or pruned")
+		_, err = runCommand(t, append([]string{"audit", "verify"}, source...)...)
+		require.ErrorContains(t, err, "are missing")
+	}
 }

@@ -143,11 +143,14 @@ func newAuditArchiveCommand() *cobra.Command {
 			}
 			fmt.Fprintf(command.OutOrStdout(), "copied %d segments from %s\n", copiedCount, *oldDirectory)
 		}
-		for isReported := map[uint32]bool{}; ; {
+		for isReported, isLossReported := map[uint32]bool{}, map[string]bool{}; ; {
 			if err := reportAbandonedShards(command, *dataDirectory, isReported); err != nil {
 				return err
 			}
 			copiedCount, err := audit.Archive(ctx, *dataDirectory, *archiveDirectory)
+			if err == nil {
+				err = reportLostRanges(command, *archiveDirectory, isLossReported)
+			}
 			if err != nil && (*interval == 0 || ctx.Err() == nil) {
 				return err
 			}

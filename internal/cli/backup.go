@@ -11,6 +11,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/guard"
 	"github.com/floorguard/floorguard/internal/guard/admin"
+	"github.com/floorguard/floorguard/internal/storage/audit"
 )
 
 func init() {
@@ -39,9 +40,21 @@ The backup of a guard that hosts every shard restores the whole cluster.`,
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Copied %s to %s.\n", formatCopiedGroups(groups), *target)
-		return nil
+		return reportLostRanges(command, *target, map[string]bool{})
 	}
 	return command
+}
+
+// reportLostRanges names, once each, the lost ranges of a backup, a data directory or an archive.
+func reportLostRanges(command *cobra.Command, directory string, isReported map[string]bool) error {
+	descriptions, err := audit.DescribeLostRanges(directory)
+	for _, description := range descriptions {
+		if !isReported[description] {
+			isReported[description] = true
+			command.PrintErrf("%s lacks %s, which every replica had lost\n", directory, description)
+		}
+	}
+	return err
 }
 
 // formatCopiedGroups names each group with the time of its last entry, which reveals a replica that lags.
@@ -102,7 +115,7 @@ the backup, and suspends its API keys and admin tokens until 'restore acknowledg
 			formatCopiedGroups(groups),
 			config.Name,
 		)
-		return nil
+		return reportLostRanges(command, config.Target, map[string]bool{})
 	}
 	command.AddCommand(newAcknowledgeCommand())
 	return command

@@ -62,13 +62,19 @@ func checkArchive(ctx context.Context, dataDirectory, archiveDirectory string) (
 		name := protocol.GetGroupName(group)
 		isArchived, err := wal.CheckArchive(filepath.Join(dataDirectory, name), filepath.Join(archiveDirectory, name))
 		if err == nil && isArchived && group == protocol.ControlGroup {
-			_, err = Directories{archiveDirectory, dataDirectory}.ListSegments(ctx, group) // compares the unsealed entries
+			_, err = listControlAfterGaps(ctx, dataDirectory, archiveDirectory) // compares the unsealed entries
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", name, err)
 		}
 	}
 	return groups, nil
+}
+
+// listControlAfterGaps merges both control logs from their last gap on. wal.Archive checks the gaps.
+func listControlAfterGaps(ctx context.Context, dataDirectory, archiveDirectory string) ([]Segment, error) {
+	directories := Directories{archiveDirectory, dataDirectory}
+	return directories.listSegmentsWith(ctx, protocol.ControlGroup, wal.OpenReaderAfterGaps)
 }
 
 func archiveClusterID(dataDirectory, archiveDirectory string) error {
@@ -131,11 +137,11 @@ func ArchivePruned(
 
 // archiveControlTail saves the first control segment, sealed or not, that the archive lacks.
 func archiveControlTail(ctx context.Context, dataDirectory, archiveDirectory string) error {
-	archived, err := wal.OpenReader(filepath.Join(archiveDirectory, protocol.GetGroupName(protocol.ControlGroup)))
+	archived, err := wal.OpenReaderAfterGaps(filepath.Join(archiveDirectory, protocol.GetGroupName(protocol.ControlGroup)))
 	if err != nil {
 		return err
 	}
-	segments, err := Directories{archiveDirectory, dataDirectory}.ListSegments(ctx, protocol.ControlGroup)
+	segments, err := listControlAfterGaps(ctx, dataDirectory, archiveDirectory)
 	tail := findSegmentOf(segments, archived.GetLastIndex()+1)
 	if tail == nil {
 		return err
@@ -167,4 +173,23 @@ func Prune(ctx context.Context, dataDirectory, archiveDirectory string) (removed
 		}
 	}
 	return removedCount, nil
+}
+
+// DescribeLostRanges names the ranges that a backup, a data directory or an archive records as lost.
+func DescribeLostRanges(directory string) (descriptions []string, err error) {
+	groups, err := Directories{directory}.ListGroups()
+	if err != nil {
+		return nil, err
+	}
+	for _, group := range groups {
+		name := protocol.GetGroupName(group)
+		lost, err := wal.ListLostRanges(filepath.Join(directory, name))
+		if err != nil {
+			return nil, err
+		}
+		for _, gap := range lost {
+			descriptions = append(descriptions, fmt.Sprintf("%s of %s", gap, name))
+		}
+	}
+	return descriptions, nil
 }

@@ -30,6 +30,8 @@ type controlHistory struct {
 	workerNames map[protocol.WorkerID]string // lost workers included
 	// firstTime and lastTime are the lowest non-zero and the highest time of its entries.
 	firstTime, lastTime protocol.Time
+	// followingGap is the lost range after segments, or nil.
+	followingGap *wal.Gap
 }
 
 func newControlHistory() *controlHistory {
@@ -48,6 +50,7 @@ func (h *controlHistory) extend(ctx context.Context, segments []Segment) error {
 	if len(segments) == 0 || segments[0].FirstIndex > 1 {
 		return errors.New("the start of the control log is missing")
 	}
+	h.followingGap = segments[len(segments)-1].FollowingGap
 	applied := h.getLastIndex()
 	unread := slices.DeleteFunc(slices.Clone(segments), func(segment Segment) bool { return segment.LastIndex <= applied })
 	readChanges := func(segment Segment) ([]controlChange, error) {

@@ -41,13 +41,22 @@ func (d Directories) findGroup(group uint32) ([]string, error) {
 
 // ListSegments implements Source.
 func (d Directories) ListSegments(ctx context.Context, group uint32) ([]Segment, error) {
+	if group == protocol.ControlGroup {
+		// Every query needs the control log from its start. checkControlGap refuses one that needs a later entry.
+		return d.listSegmentsWith(ctx, group, wal.OpenReaderWithLostGaps)
+	}
+	// checkNotPruned refuses a query that needs an earlier entry.
+	return d.listSegmentsWith(ctx, group, wal.OpenReaderAfterGaps)
+}
+
+func (d Directories) listSegmentsWith(
+	ctx context.Context,
+	group uint32,
+	openReader func(directories ...string) (*wal.Reader, error),
+) ([]Segment, error) {
 	paths, err := d.findGroup(group)
 	if len(paths) == 0 {
 		return nil, err
-	}
-	openReader := wal.OpenReaderAfterGaps // checkNotPruned refuses a query that needs an earlier entry.
-	if group == protocol.ControlGroup {
-		openReader = wal.OpenReader // Every query needs the whole control log.
 	}
 	reader, err := openReader(paths...)
 	if err != nil {
@@ -56,8 +65,26 @@ func (d Directories) ListSegments(ctx context.Context, group uint32) ([]Segment,
 	if reader.Group != group {
 		return nil, fmt.Errorf("%s holds group %d, expected %d", paths[0], reader.Group, group)
 	}
-	segments := make([]Segment, 0, len(reader.Segments))
-	for _, segment := range reader.Segments {
+	if len(reader.Gaps) > 0 {
+		return splitAtGaps(reader)[0], nil
+	}
+	segments := convertSegments(reader.Segments)
+	if len(segments) == 0 { // An empty segment records where the history would start.
+		segments = append(
+			segments,
+			newMemorySegment(EntryRange{FirstIndex: reader.Start.Index + 1, LastIndex: reader.Start.Index}),
+		)
+	}
+	segments[len(segments)-1].UncommittedCount = reader.UncommittedCount
+	if group == protocol.ControlGroup {
+		return d.appendControlTails(ctx, segments)
+	}
+	return segments, nil
+}
+
+func convertSegments(stored []wal.Segment) []Segment {
+	segments := make([]Segment, 0, len(stored))
+	for _, segment := range stored {
 		segments = append(
 			segments,
 			Segment{FirstIndex: segment.FirstIndex, LastIndex: segment.LastIndex, MayContinue: true,
@@ -71,17 +98,7 @@ func (d Directories) ListSegments(ctx context.Context, group uint32) ([]Segment,
 				}},
 		)
 	}
-	if len(segments) == 0 { // An empty segment records where the history would start.
-		segments = append(
-			segments,
-			newMemorySegment(EntryRange{FirstIndex: reader.Start.Index + 1, LastIndex: reader.Start.Index}),
-		)
-	}
-	segments[len(segments)-1].UncommittedCount = reader.UncommittedCount
-	if group == protocol.ControlGroup {
-		return d.appendControlTails(ctx, segments)
-	}
-	return segments, nil
+	return segments
 }
 
 func (d Directories) appendControlTails(ctx context.Context, segments []Segment) ([]Segment, error) {
@@ -96,6 +113,9 @@ func (d Directories) appendControlTails(ctx context.Context, segments []Segment)
 		tail, err := DecodeEntryRange(data)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		if tail.FirstIndex < segments[0].FirstIndex { // It precedes a gap.
+			continue
 		}
 		if segments, err = mergeSegments(ctx, segments, []Segment{newMemorySegment(tail)}); err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)

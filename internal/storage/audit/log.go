@@ -23,6 +23,8 @@ type Segment struct {
 	MayContinue bool
 	// UncommittedCount is the count of later entries that the disk holds without knowing them to be committed.
 	UncommittedCount uint64
+	// FollowingGap is the lost range that ends the listing after this segment, or nil.
+	FollowingGap *wal.Gap
 	// Read returns the application entries, with verified checksums and hash chain.
 	Read func(context.Context) ([]wal.Entry, error)
 	// ReadFirst returns at most the first application entry, cheaply.
@@ -121,6 +123,9 @@ func (l *Log) resolveQuery(query Query) (filter, error) {
 	}
 	if result.from > result.to {
 		return result, fmt.Errorf("--from %s is after --to %s", formatTime(result.from), formatTime(result.to))
+	}
+	if err := l.checkControlGap(result.to); err != nil {
+		return result, err
 	}
 	if query.Tenant != "" {
 		tenant := l.control.findTenant(query.Tenant)

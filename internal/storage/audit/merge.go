@@ -81,7 +81,7 @@ func (l *Log) newScan(ctx context.Context, query Query, lookback protocol.Time) 
 	s.start = s.from - lookback
 	for _, shard := range s.shards {
 		if segments := l.shards[shard]; len(segments) > 0 && s.after.getFirstIndex(shard.Group()) < segments[0].FirstIndex {
-			if err := l.checkNotPruned(ctx, shard, s.start); err != nil {
+			if err := l.checkNotPruned(ctx, shard, s.start); err != nil && !s.selectRunBeforeGap(ctx, shard) {
 				return nil, err
 			}
 		}

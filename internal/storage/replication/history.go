@@ -15,10 +15,14 @@ const (
 	gapCheckInterval       = time.Minute
 	minRepairRetryInterval = 100 * time.Millisecond
 	maxRepairRetryInterval = 10 * time.Second
+	electionPollInterval   = 20 * time.Millisecond
 	maxSegmentFileBytes    = 1 << 30
 )
 
-var errSnapshotPending = errors.New("the sealed history does not reach the installed snapshot yet")
+var (
+	errSnapshotPending = errors.New("the sealed history does not reach the installed snapshot yet")
+	errElectionPending = errors.New("the only known member has no leader yet")
+)
 
 // historyState is what a replica knows of its sealed history. Group.mutex protects it.
 type historyState struct {
@@ -39,6 +43,8 @@ func (g *Group) runRepair() {
 			retryInterval = minRepairRetryInterval
 		} else if errors.Is(err, errSnapshotPending) {
 			interval = pollInterval
+		} else if errors.Is(err, errElectionPending) {
+			interval = electionPollInterval
 		} else if g.ctx.Err() == nil {
 			g.logger.Warn("sealed history is incomplete; the fetch will be retried", "error", err)
 			interval, retryInterval = retryInterval, min(2*retryInterval, maxRepairRetryInterval)
@@ -85,6 +91,13 @@ func (g *Group) checkGaps() ([]wal.Gap, error) {
 }
 
 func (g *Group) fillGaps() error {
+	// confirmedLost has the gaps that every other member lacks too. One that is down may still have them.
+	var confirmedLost []wal.Gap
+	defer func() {
+		if err := g.store.RecordLostRanges(g.ctx, confirmedLost); err != nil && g.ctx.Err() == nil {
+			g.logger.Warn("recording the lost sealed history failed, and will be retried", "error", err)
+		}
+	}()
 	gaps, err := g.checkGaps()
 	if err != nil || len(gaps) == 0 {
 		return err
@@ -94,6 +107,9 @@ func (g *Group) fillGaps() error {
 	var failedSources []MemberID
 	requested := gaps
 	sources, isCurrent := g.listHistorySources()
+	if len(sources) == 0 && !isCurrent {
+		return errElectionPending
+	}
 	for _, source := range sources {
 		for _, gap := range gaps {
 			checkpoint, err := g.fetchHistory(source, gap)
@@ -115,6 +131,9 @@ func (g *Group) fillGaps() error {
 		}
 	} else if isCurrent && slices.Equal(gaps, requested) {
 		g.markLost(gaps, failedSources)
+		if len(failedSources) == 0 {
+			confirmedLost = gaps
+		}
 	}
 	if gaps, err = g.checkGaps(); err != nil || len(gaps) == 0 {
 		return err

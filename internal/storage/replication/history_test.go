@@ -109,6 +109,16 @@ func TestSegmentOfAReturningVoterIsNoLongerLost(t *testing.T) {
 	}
 }
 
+func TestRangeIsRecordedAsLostOnlyIfEveryMemberLacksIt(t *testing.T) {
+	c := startGroupWithFirstSegmentOn(t)
+	first := c.startReplica(1)
+	c.startReplica(2)
+	c.waitUntil("no live member has the segment", func() bool { return len(first.GetStatus().LostHistory) > 0 })
+	require.Never(t, func() bool { return len(c.listFiles(1, "sealed/lost")) > 0 }, time.Second, 10*time.Millisecond)
+	c.startReplica(3)
+	c.waitUntil("the range is recorded", func() bool { return len(c.listFiles(1, "sealed/lost")) > 0 })
+}
+
 // startGroupWithFirstSegmentOn returns three stopped voters, of which only holders have the first sealed segment.
 func startGroupWithFirstSegmentOn(t *testing.T, holders ...uint64) *cluster {
 	c := startCluster(t, threeVoters, nil, useSmallSegments)

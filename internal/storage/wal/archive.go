@@ -19,8 +19,8 @@ var ErrOtherHistory = newCorruptionError("the archive is of another cluster, or 
 	"replaced (continue in a new one: audit archive --to NEW --copy-from OLD)")
 
 // Archive copies the sealed segments that archiveDirectory lacks from a replication directory, without
-// creating a gap. Each copy is read back and verified, and must continue the archive's hash chain. Any
-// replica of the group can continue an archive. The archive holds one group.
+// creating a gap other than one that the directory records as lost. Each copy is read back and verified, and must
+// continue the archive's hash chain. Any replica of the group can continue an archive. The archive holds one group.
 func Archive(ctx context.Context, sourceDirectory, archiveDirectory string) (copiedCount int, err error) {
 	source, archive, err := openArchive(sourceDirectory, archiveDirectory)
 	if err != nil {
@@ -53,7 +53,7 @@ func ArchivePruned(ctx context.Context, sourceDirectory, oldDirectory, archiveDi
 		}
 	}
 	old := directory{fileSystem: vfs.Default, path: oldDirectory}
-	reader, err := OpenReader(oldDirectory)
+	reader, err := OpenReaderWithLostGaps(oldDirectory)
 	if err != nil || reader.Start.Index >= pruned.Index {
 		return 0, err
 	}
@@ -85,8 +85,9 @@ func (d directory) extendArchive(
 	if err != nil {
 		return 0, err
 	}
-	ranges, err := d.listSegmentsToCopy(source, head.Index)
-	if err != nil {
+	ranges, listError := d.listSegmentsToCopy(source, head.Index)
+	lost, lostError := source.readLostRanges()
+	if err := errors.Join(listError, lostError); err != nil {
 		return 0, err
 	}
 	for _, r := range ranges {
@@ -96,6 +97,13 @@ func (d directory) extendArchive(
 		data, header, _, err := source.readSegment(r)
 		if err != nil {
 			return copiedCount, err
+		}
+		if previous := header.Previous; previous.Index > head.Index && isGapLost(lost, head.Index, previous.Index) {
+			gap := Gap{FirstIndex: head.Index + 1, LastIndex: previous.Index}
+			if err := d.updateLostRanges(ctx, []Gap{gap}, gap.LastIndex); err != nil {
+				return copiedCount, err
+			}
+			head.Checkpoint = previous
 		}
 		if header.Group != head.Group || (r.lastIndex > head.Index && header.Previous != head.Checkpoint) {
 			return copiedCount, newCorruptionError("%s does not continue archive %s, which ends at index %d of group %d",
@@ -115,7 +123,7 @@ func (d directory) extendArchive(
 		}
 		copiedCount++
 	}
-	return copiedCount, nil
+	return copiedCount, d.updateLostRanges(ctx, nil, head.Index) // Another replica may have supplied a lost range.
 }
 
 // listSegmentsToCopy returns the segments of source that archive d, which ends at headIndex, lacks. Of those before
@@ -173,13 +181,25 @@ func compareChains(source, archive directory) (exists bool, err error) {
 	if err := errors.Join(err, sourceError); err != nil {
 		return true, err
 	}
-	shorter, longer := archiveHead, source
+	expected, shorter, longer := archiveHead.Checkpoint, archive, source
 	if sourceHead.Index < archiveHead.Index {
-		shorter, longer = sourceHead, archive
+		expected, shorter, longer = sourceHead.Checkpoint, source, archive
 	}
-	checkpoint, err := longer.findCheckpoint(shorter.Index)
-	if err == nil && (checkpoint != shorter.Checkpoint || sourceHead.Group != archiveHead.Group) {
-		err = fmt.Errorf("%w; %s and %s differ before index %d", ErrOtherHistory, source.path, archive.path, shorter.Index+1)
+	checkpoint, err := longer.findCheckpoint(expected.Index)
+	if errors.Is(err, ErrCorrupt) { // A lost range has no checkpoint, so the chains are compared before it.
+		lost, lostError := longer.readLostRanges()
+		if lostError != nil {
+			return true, lostError
+		}
+		if position := slices.IndexFunc(lost, Gap{expected.Index, expected.Index}.overlaps); position >= 0 {
+			var shorterError error
+			expected, shorterError = shorter.findCheckpoint(lost[position].FirstIndex - 1)
+			checkpoint, err = longer.findCheckpoint(lost[position].FirstIndex - 1)
+			err = errors.Join(err, shorterError)
+		}
+	}
+	if err == nil && (checkpoint != expected || sourceHead.Group != archiveHead.Group) {
+		err = fmt.Errorf("%w; %s and %s differ before index %d", ErrOtherHistory, source.path, archive.path, expected.Index+1)
 	}
 	return true, err
 }
@@ -264,7 +284,8 @@ func (d directory) pruneSegments(ctx context.Context, archive directory) (remove
 	stored, listError := d.listSegments()
 	pruned, prunedError := d.readPruned()
 	archivedRanges, archiveError := archive.listSegments()
-	if err := errors.Join(listError, prunedError, archiveError); err != nil {
+	lost, lostError := d.readLostRanges()
+	if err := errors.Join(listError, prunedError, archiveError, lostError); err != nil {
 		return 0, err
 	}
 	firstArchivedIndex := getFirstArchivedIndex(archivedRanges, head.Index)
@@ -276,7 +297,7 @@ func (d directory) pruneSegments(ctx context.Context, archive directory) (remove
 		func(a, b segmentRange) int { return cmp.Compare(a.firstIndex, b.firstIndex) })
 	var markerError error
 	for _, r := range ranges {
-		if r.lastIndex > head.Index || r.firstIndex > pruned.Index+1 {
+		if r.lastIndex > head.Index || !isGapLost(lost, pruned.Index, r.firstIndex-1) {
 			break
 		}
 		// A replica that adopted a peer's prune marker can have older segments. Those that precede the archive stay.

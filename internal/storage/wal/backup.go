@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/s2"
@@ -142,7 +143,7 @@ func (i *Image) Write(ctx context.Context, options Options) error {
 		err = i.writeSegments(ctx, target, options.Group)
 	}
 	if err == nil {
-		_, err = OpenReader(options.Directory) // It finds a segment that the source lacks.
+		_, err = OpenReaderWithLostGaps(options.Directory) // It finds a segment that the source lacks.
 	}
 	return err
 }
@@ -167,6 +168,17 @@ func (i *Image) writeSegments(ctx context.Context, target directory, group uint3
 		if err := target.copySegment(ctx, r, data); err != nil {
 			return err
 		}
+	}
+	lost, err := i.source.readLostRanges()
+	if err != nil {
+		return err
+	}
+	for index := range lost {
+		lost[index].LastIndex = min(lost[index].LastIndex, head.Index)
+	}
+	lost = slices.DeleteFunc(lost, func(gap Gap) bool { return gap.FirstIndex > head.Index })
+	if err := target.updateLostRanges(ctx, lost, head.Index); err != nil {
+		return err
 	}
 	pruned, err := i.source.readPruned()
 	if pruned.Index > head.Index {

@@ -6,6 +6,7 @@
 //	sealed/FIRST-LAST.seg  compressed, hash-chained segments of committed entries
 //	sealed/head            index and chain hash of the newest sealed entry
 //	sealed/pruned          index and chain hash of the newest pruned entry
+//	sealed/lost            ranges of sealed entries that no member has
 //	snapshots/INDEX.snap   the state machine at the end of a sealed segment
 //	identity               group, member and inode of this directory
 //	minimum-log            the last entry of the log that a resumption chose, until this log has a later one

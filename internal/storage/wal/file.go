@@ -36,6 +36,7 @@ const (
 	magicIdentity   = "FGWALIDN"
 	magicWatermark  = "FGWALWMK"
 	magicMinimumLog = "FGWALMIN"
+	magicLost       = "FGWALLST"
 
 	headerPrefixBytes = 16
 	maxHeaderBytes    = 1 << 16

@@ -20,8 +20,10 @@ const liveReadAttempts = 4
 // Reader lists the committed history of one group, as it was when OpenReader returned.
 type Reader struct {
 	Group uint32
-	// Segments are contiguous and in log order. The last may be the unsealed tail.
+	// Segments are in log order, and contiguous apart from Gaps. The last may be the unsealed tail.
 	Segments []Segment
+	// Gaps are the missing ranges after Start. Only OpenReaderWithLostGaps accepts any.
+	Gaps []Gap
 	// Start is the chain before the first segment. Its Index is not zero if history was pruned or deleted.
 	Start Checkpoint
 	// DeletedCount is the number of entries before Start whose segments were deleted from an archive.
@@ -30,9 +32,21 @@ type Reader struct {
 	// that they are committed. After a crash, some of them may be.
 	UncommittedCount uint64
 
-	// skipsGaps makes chainSegments move Start past each missing range.
-	skipsGaps bool
+	gapPolicy gapPolicy
+	// lost has the ranges that any of the directories records as lost, by first index.
+	lost []Gap
 }
+
+// gapPolicy is what a Reader does at a missing range.
+type gapPolicy uint8
+
+const (
+	rejectGaps gapPolicy = iota
+	// skipGaps moves Start past each missing range. One at the end of the sealed history must be recorded as lost.
+	skipGaps
+	// allowLostGaps accepts the ranges that are recorded as lost, and lists them in Gaps.
+	allowLostGaps
+)
 
 // GetLastIndex returns the index of the last committed entry.
 func (r *Reader) GetLastIndex() uint64 {
@@ -56,9 +70,19 @@ type Segment struct {
 // OpenReader merges the history of one group from a replication directory, its archives, or both.
 // It fails with ErrCorrupt if any range is missing, except for the oldest segments of an archive.
 // It writes nothing and takes no lock.
-func OpenReader(directories ...string) (reader *Reader, err error) {
+func OpenReader(directories ...string) (*Reader, error) {
+	return openLiveReader(directories, rejectGaps)
+}
+
+// OpenReaderWithLostGaps is like OpenReader, but accepts the missing ranges that one of directories records as lost.
+// The caller must check Reader.Gaps.
+func OpenReaderWithLostGaps(directories ...string) (*Reader, error) {
+	return openLiveReader(directories, allowLostGaps)
+}
+
+func openLiveReader(directories []string, policy gapPolicy) (reader *Reader, err error) {
 	for range liveReadAttempts {
-		if reader, err = openReader(vfs.Default, directories); !isMissingOrCorrupt(err) {
+		if reader, err = mergeDirectories(vfs.Default, directories, policy); !isMissingOrCorrupt(err) {
 			break
 		}
 	}
@@ -70,7 +94,7 @@ func OpenReader(directories ...string) (reader *Reader, err error) {
 func OpenReaderAfterGaps(directories ...string) (*Reader, error) {
 	reader, err := OpenReader(directories...)
 	if errors.Is(err, ErrCorrupt) {
-		return mergeDirectories(vfs.Default, directories, true)
+		return mergeDirectories(vfs.Default, directories, skipGaps)
 	}
 	return reader, err
 }
@@ -183,10 +207,10 @@ func readSources(fileSystem vfs.FS, paths []string) ([]source, error) {
 }
 
 func openReader(fileSystem vfs.FS, paths []string) (*Reader, error) {
-	return mergeDirectories(fileSystem, paths, false)
+	return mergeDirectories(fileSystem, paths, rejectGaps)
 }
 
-func mergeDirectories(fileSystem vfs.FS, paths []string, skipsGaps bool) (*Reader, error) {
+func mergeDirectories(fileSystem vfs.FS, paths []string, policy gapPolicy) (*Reader, error) {
 	if len(paths) == 0 {
 		return nil, errors.New("no directory to read")
 	}
@@ -195,7 +219,7 @@ func mergeDirectories(fileSystem vfs.FS, paths []string, skipsGaps bool) (*Reade
 		return nil, err
 	}
 	last := &listings[len(listings)-1]
-	reader := &Reader{Group: last.head.Group, Start: last.getStart(), skipsGaps: skipsGaps}
+	reader := &Reader{Group: last.head.Group, Start: last.getStart(), gapPolicy: policy}
 	oldestPruned := last.pruned.Index
 	var segments []Segment
 	var anchors []Checkpoint
@@ -209,12 +233,20 @@ func mergeDirectories(fileSystem vfs.FS, paths []string, skipsGaps bool) (*Reade
 		if start := listing.getStart(); start.Index < reader.Start.Index && !isEmptyArchive {
 			reader.Start = start
 		}
+		if policy != rejectGaps {
+			lost, err := listing.readLostRanges()
+			if err != nil {
+				return nil, err
+			}
+			reader.lost = append(reader.lost, lost...)
+		}
 		oldestPruned = min(oldestPruned, listing.pruned.Index)
 		segments, anchors = append(segments, listing.segments...), append(anchors, listing.anchors...)
 		if listing.hot.state.Commit > newest.state.Commit {
 			newest, hotPath = listing.hot, listing.getPath(hotDirectory)
 		}
 	}
+	slices.SortFunc(reader.lost, func(a, b Gap) int { return cmp.Compare(a.FirstIndex, b.FirstIndex) })
 	reader.DeletedCount = reader.Start.Index - min(oldestPruned, reader.Start.Index)
 	end, err := reader.chainSegments(segments, anchors)
 	if err != nil {
@@ -274,16 +306,16 @@ func (r *Reader) chainSegments(segments []Segment, anchors []Checkpoint) (Checkp
 			(len(r.Segments) > 0 && segment.header == r.Segments[len(r.Segments)-1].header) {
 			continue
 		}
-		if segment.FirstIndex > last.Index+1 && r.skipsGaps {
-			last = segment.header.Previous
-			r.Start, r.Segments = last, nil
-		} else if segment.FirstIndex > last.Index+1 {
-			return last, newCorruptionError(
-				"entries %d to %d are missing before %s",
-				last.Index+1,
-				segment.FirstIndex-1,
-				segment.Path,
-			)
+		if segment.FirstIndex > last.Index+1 {
+			if r.gapPolicy != skipGaps && !isGapLost(r.lost, last.Index, segment.FirstIndex-1) {
+				return last, newCorruptionError(
+					"entries %d to %d are missing before %s",
+					last.Index+1,
+					segment.FirstIndex-1,
+					segment.Path,
+				)
+			}
+			last = r.continueAfterGap(last, segment.header.Previous)
 		}
 		if segment.header.Previous != last || segment.header.Group != r.Group {
 			return last, fmt.Errorf("%w; %s does not continue the hash chain of group %d after index %d",
@@ -298,10 +330,23 @@ func (r *Reader) chainSegments(segments []Segment, anchors []Checkpoint) (Checkp
 	}
 	for _, anchor := range anchors {
 		if anchor.Index > last.Index {
-			return last, newCorruptionError("sealed entries %d to %d are missing", last.Index+1, anchor.Index)
+			if !isGapLost(r.lost, last.Index, anchor.Index) {
+				return last, newCorruptionError("sealed entries %d to %d are missing", last.Index+1, anchor.Index)
+			}
+			last = r.continueAfterGap(last, anchor)
 		}
 	}
 	return last, nil
+}
+
+// continueAfterGap applies the gapPolicy to an accepted gap, which follows previous and ends at end. It returns end.
+func (r *Reader) continueAfterGap(previous, end Checkpoint) Checkpoint {
+	if r.gapPolicy == skipGaps {
+		r.Start, r.Segments = end, nil
+	} else {
+		r.Gaps = append(r.Gaps, Gap{FirstIndex: previous.Index + 1, LastIndex: end.Index})
+	}
+	return end
 }
 
 func (s Segment) readAllKinds() ([]Entry, error) {

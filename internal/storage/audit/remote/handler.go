@@ -171,6 +171,9 @@ func (h *handler) refreshListing(ctx context.Context, group uint32, through uint
 	if err != nil {
 		return nil, err
 	}
+	if len(segments) > 0 && segments[len(segments)-1].FollowingGap != nil {
+		return nil, fmt.Errorf("%s are lost", segments[len(segments)-1].FollowingGap)
+	}
 	if !reachesIndex(segments, through) {
 		return nil, fmt.Errorf("the replica's disk does not have index %d yet", through)
 	}

@@ -1,0 +1,72 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/wal"
+)
+
+// A Log has a shard's entries after its last gap, and the control group's before its first. A query that ends before
+// a lost range of a shard reads the segments before that range instead. No query reads across a gap.
+
+// splitAtGaps returns, for each of reader.Gaps, the contiguous segments that precede it. No element is empty.
+func splitAtGaps(reader *wal.Reader) (runs [][]Segment) {
+	remaining := convertSegments(reader.Segments)
+	for _, gap := range reader.Gaps {
+		count := findSegment(remaining, gap.FirstIndex)
+		run := slices.Clone(remaining[:count])
+		if count == 0 {
+			run = []Segment{newMemorySegment(EntryRange{FirstIndex: gap.FirstIndex, LastIndex: gap.FirstIndex - 1})}
+		}
+		run[len(run)-1].FollowingGap = &gap
+		runs, remaining = append(runs, run), remaining[count:]
+	}
+	return runs
+}
+
+// checkControlGap fails if the control log has a gap, unless a range that ends at end precedes it.
+func (l *Log) checkControlGap(end protocol.Time) error {
+	gap := l.control.followingGap
+	if gap == nil || l.control.lastTime > end+decisionDelay {
+		return nil
+	}
+	hint := ""
+	if l.control.lastTime > 0 {
+		hint = ", or a --to before " + formatTime(l.control.lastTime-decisionDelay)
+	}
+	return fmt.Errorf("%s of the control log are lost: pass an --archive that has them%s", gap, hint)
+}
+
+// selectRunBeforeGap makes the scan read the segments of shard before a lost range, and reports whether a directory
+// has such segments that cover the scan's whole range.
+func (s *scan) selectRunBeforeGap(ctx context.Context, shard protocol.ShardID) bool {
+	if s.to == maxTime || len(s.after.indexes) > 0 {
+		return false
+	}
+	// After an error the caller reports the missing entries.
+	for _, source := range s.log.sources {
+		directories, _ := source.(Directories)
+		paths, err := directories.findGroup(shard.Group())
+		if err != nil || len(paths) == 0 {
+			continue
+		}
+		reader, err := wal.OpenReaderWithLostGaps(paths...)
+		if err != nil {
+			continue
+		}
+		for _, run := range splitAtGaps(reader) {
+			candidate := *s.log
+			candidate.shards = slices.Clone(s.log.shards)
+			candidate.shards[shard] = run
+			end, err := readEndTime(ctx, run)
+			if err == nil && end > s.to+decisionDelay && candidate.checkNotPruned(ctx, shard, s.start) == nil {
+				s.log = &candidate
+				return true
+			}
+		}
+	}
+	return false
+}
