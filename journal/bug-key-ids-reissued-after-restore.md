@@ -3,8 +3,7 @@
 - **Found by:** a review (by a model) of the restore.
 - **Symptom:** After a restore, new keys got the IDs of lost ones. Repeating a lost revocation by ID then revoked another key, or the recovered admin token.
 - **Cause:** A key's ID was its position in the catalog.
-- **Fix:** In a new epoch, IDs continue from the seconds between 2025 and the epoch's start.
-- **Cost:** A decision with such a key takes about 3 more bytes in the log, before compression. An ID can still repeat at a second restore, if more keys were
-  created after the first than seconds have passed. That stays open: an ID has 32 bits, so a finer clock overflows, and waiting for it would
-  limit creation to one key per second (`TestSecondRestoreReusesNoKeyIDOfABulkCreation`).
-- **Test:** `TestRestoreNeverReusesAKeyID`.
+- **Fix:** In a new epoch, IDs continue from the microseconds between 2025 and the epoch's start, and an ID has 64 bits. A first fix counted seconds in 32 bits,
+  and a bulk creation overtook that clock. IDs are stored as varints, so earlier data are read unchanged.
+- **Cost:** Such an ID has 14 or more digits. A decision with it takes up to 7 more bytes in the log, before compression.
+- **Test:** `TestRestoreNeverReusesAKeyID`, `TestSecondRestoreReusesNoKeyIDOfABulkCreation`.

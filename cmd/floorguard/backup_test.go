@@ -233,8 +233,13 @@ func TestBackupFromBeforeAReplacementRestoresTheCurrentGuards(t *testing.T) {
 		require.Equal(t, tickets[index], result.ticket)
 	}
 
-	require.Greater(t, c.createKey("key", "create", "acme").ID, lostKey.ID+1)
+	newKey := c.createKey("key", "create", "acme")
+	require.Greater(t, newKey.ID, lostKey.ID+1)
 	c.requireFailure(fmt.Sprint(lostKey.ID), "key", "revoke", fmt.Sprint(lostKey.ID))
+	c.waitForGateways(newKey.Secret)
+	require.Contains(t, c.requireSuccess("audit", "export"), fmt.Sprintf(`"key_id":%d,"arrival_time"`, newKey.ID))
+	c.requireSuccess("key", "revoke", fmt.Sprint(newKey.ID))
+	c.waitForCompletionStatusAt(c.file.ListNodes(pki.RoleGateway)[0].URL, newKey.Secret, http.StatusUnauthorized)
 }
 
 func TestReplacementSurvivesThePeersLaterBackup(t *testing.T) {

@@ -128,12 +128,12 @@ func (k keyCommands) newRevokeCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	setAdminRun(command, admin.DefaultTimeout, func(ctx context.Context, client *admin.Client, arguments []string) error {
-		id, err := strconv.ParseUint(arguments[0], 10, 32)
+		id, err := strconv.ParseUint(arguments[0], 10, 64)
 		if err != nil {
 			// The argument may be a secret, so the message omits it.
 			return fmt.Errorf("ID must be a number that 'floorguard %s list' shows", k.name)
 		}
-		if err := client.RevokeKey(ctx, k.kind, uint32(id)); err != nil {
+		if err := client.RevokeKey(ctx, k.kind, id); err != nil {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Revoked %s %d.\n", k.noun, id)

@@ -71,7 +71,7 @@ type keyCreation struct {
 
 // Key is a stored API key or admin token.
 type Key struct {
-	ID uint32 `json:"id"`
+	ID uint64 `json:"id"`
 	KeySpec
 	Created time.Time `json:"created"`
 	Revoked bool      `json:"revoked"`

@@ -212,7 +212,7 @@ func (c *Client) ListKeys(ctx context.Context, kind KeyKind) ([]Key, error) {
 }
 
 // RevokeKey revokes a key of the given kind.
-func (c *Client) RevokeKey(ctx context.Context, kind KeyKind, id uint32) error {
+func (c *Client) RevokeKey(ctx context.Context, kind KeyKind, id uint64) error {
 	return c.sendWithRetries(ctx, apiCall{method: http.MethodDelete, path: fmt.Sprintf("/v1/%s/%d", kind, id)})
 }
 

@@ -32,7 +32,7 @@ func (h keyHandlers) hasKind(key *catalog.Key) bool {
 
 func convertKey(current *catalog.Catalog, key catalog.Key) Key {
 	converted := Key{
-		ID:        uint32(key.ID),
+		ID:        uint64(key.ID),
 		KeySpec:   KeySpec{Label: key.Label, ReadOnly: key.ReadOnly},
 		Created:   key.Created.UTC(),
 		Revoked:   key.Revoked,
@@ -113,7 +113,7 @@ func (h keyHandlers) buildKey(current *catalog.Catalog, creation keyCreation) (c
 }
 
 func (h keyHandlers) revokeKey(ctx context.Context, r *request) (any, error) {
-	id, parseErr := strconv.ParseUint(r.PathValue("id"), 10, 32)
+	id, parseErr := strconv.ParseUint(r.PathValue("id"), 10, 64)
 	_, _, err := h.executeCommand(ctx, r, func(current *catalog.Catalog, change *catalog.Change) error {
 		if parseErr != nil || !h.hasKind(current.GetKey(protocol.KeyID(id))) {
 			return &Error{http.StatusNotFound, fmt.Sprintf("none of the %s has ID %q", h.kind, r.PathValue("id"))}

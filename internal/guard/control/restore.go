@@ -118,14 +118,16 @@ func ApplyRestoreReport(report *catalog.RestoreReport) Command {
 	}
 }
 
-// keyIDOrigin is the time from which the first key ID of an epoch counts seconds. A KeyID holds them until 2161.
+// keyIDOrigin is the time from which the first key ID of an epoch counts microseconds. The IDs are below 2^53,
+// and so exact in every JSON parser, until 2310.
 var keyIDOrigin = time.Date(2025, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // getNextKeyID returns an unused key ID. A lost history may have issued the IDs that follow the catalog's last one,
-// and operators repeat its revocations by ID, so a new epoch continues from the time of its start.
+// and operators repeat its revocations by ID, so a new epoch continues from the time of its start. No history
+// overtakes that clock: the control group cannot commit one key per microsecond.
 func getNextKeyID(current *catalog.Catalog) protocol.KeyID {
-	seconds := max(current.Restore.ResumedAt.UTC().Sub(keyIDOrigin)/time.Second, 0)
-	return max(current.GetLastKeyID()+1, protocol.KeyID(seconds))
+	microseconds := max(current.Restore.ResumedAt.UTC().Sub(keyIDOrigin).Microseconds(), 0)
+	return max(current.GetLastKeyID()+1, protocol.KeyID(microseconds))
 }
 
 // RecoverToken creates an admin token, but only while a restore has suspended the earlier ones.

@@ -208,26 +208,23 @@ func TestLostPeriodOfAShardWithoutEntries(t *testing.T) {
 }
 
 func TestSecondRestoreReusesNoKeyIDOfABulkCreation(t *testing.T) {
-	const reason = "the ID is not above those of the lost keys"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		createKeysAfterRestore := func(epoch protocol.ClusterEpoch, minute, keyCount int) protocol.KeyID {
-			current := new(catalog.Catalog).Apply(&catalog.Change{Keys: []catalog.Key{{ID: 1}}})
-			now := protocol.Time(time.Date(2027, time.January, 1, 0, minute, 0, 0, time.UTC).UnixMicro())
-			keys := make([]catalog.Key, keyCount)
-			for index := range keys {
-				keys[index].Hash[0] = byte(index + 1)
-			}
-			for _, command := range []control.Command{
-				control.StartEpoch(protocol.ControlGroup, epoch), control.CreateKeys(keys),
-			} {
-				change := &catalog.Change{Time: now}
-				require.NoError(t, command(current, change))
-				current = current.Apply(change)
-			}
-			return current.GetLastKeyID()
+	createKeysAfterRestore := func(epoch protocol.ClusterEpoch, minute, keyCount int) protocol.KeyID {
+		current := new(catalog.Catalog).Apply(&catalog.Change{Keys: []catalog.Key{{ID: 1}}})
+		now := protocol.Time(time.Date(2027, time.January, 1, 0, minute, 0, 0, time.UTC).UnixMicro())
+		keys := make([]catalog.Key, keyCount)
+		for index := range keys {
+			keys[index].Hash[0] = byte(index + 1)
 		}
-		require.Greater(t, createKeysAfterRestore(3, 1, 1), createKeysAfterRestore(1, 0, 100), reason)
-	})
+		for _, command := range []control.Command{
+			control.StartEpoch(protocol.ControlGroup, epoch), control.CreateKeys(keys),
+		} {
+			change := &catalog.Change{Time: now}
+			require.NoError(t, command(current, change))
+			current = current.Apply(change)
+		}
+		return current.GetLastKeyID()
+	}
+	require.Greater(t, createKeysAfterRestore(3, 1, 1), createKeysAfterRestore(1, 0, 100))
 }
 
 func TestNewTenantNeedsNoShardThatReportedToAnEarlierLeader(t *testing.T) {

@@ -23,7 +23,7 @@ type (
 	// ModelID identifies a model.
 	ModelID uint16
 	// KeyID identifies an API key.
-	KeyID uint32
+	KeyID uint64
 	// WorkerID identifies one registration of a worker.
 	WorkerID uint32
 	// MemberID identifies a guard process; it is its Raft node ID in every group.

@@ -6,6 +6,7 @@ package catalog
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -20,7 +21,7 @@ const (
 	suspectsFormatVersion = 3
 	restoreFormatVersion  = 4 // adds Restore, Ownerships, ChecksReservations, 8 predecessors and PrefillTokenTime
 	fencingFormatVersion  = 5 // adds the fencing tokens, Worker.ResultRetention and Worker.Predecessors
-	latestFormatVersion   = 6 // adds HeldSlots
+	latestFormatVersion   = 6 // adds HeldSlots, and key IDs of over 32 bits
 )
 
 // Change is one control log entry. Each list holds the new values of the
@@ -70,7 +71,7 @@ type Change struct {
 // Code implements codec.Codable.
 func (h *Change) Code(c *codec.Coder) {
 	version := uint8(formatVersion)
-	if len(h.HeldSlots) > 0 {
+	if len(h.HeldSlots) > 0 || h.getMaxKeyID() > math.MaxUint32 {
 		version = latestFormatVersion
 	} else if len(h.FencingTokens)+len(h.SubjectTokens) > 0 ||
 		slices.ContainsFunc(h.Workers, Worker.needsRetentionFormat) {
@@ -140,6 +141,14 @@ func (h *Change) Code(c *codec.Coder) {
 	} else if c.IsDecoding() {
 		h.HeldSlots = nil
 	}
+}
+
+func (h *Change) getMaxKeyID() protocol.KeyID {
+	id := max(h.Actor, h.Restore.Suspension.LastKeyID)
+	for index := range h.Keys {
+		id = max(id, h.Keys[index].ID)
+	}
+	return id
 }
 
 // Catalog is the control state after some change. The zero value is empty.

@@ -42,7 +42,7 @@ type state struct {
 
 // savedKey is the key that cluster.json publishes for a tenant.
 type savedKey struct {
-	ID     uint32 `json:"id"`
+	ID     uint64 `json:"id"`
 	Secret string `json:"secret"`
 }
 
