@@ -38,7 +38,8 @@ type Leader struct {
 
 type shardReport struct {
 	protocol.ShardReport
-	receivedAt time.Duration // in Elapsed
+	receivedAt time.Duration         // in Elapsed
+	epoch      protocol.ClusterEpoch // the catalog's at receivedAt
 }
 
 // NewLeader starts a leadership on the committed catalog.
@@ -67,7 +68,7 @@ func (l *Leader) HandleShardReport(report protocol.ShardReport) {
 		return
 	}
 	if previous := l.reports[report.Shard]; report.PlansVersion >= previous.PlansVersion {
-		l.reports[report.Shard] = shardReport{report, l.catalog.Elapsed}
+		l.reports[report.Shard] = shardReport{report, l.catalog.Elapsed, l.catalog.Restore.Epoch}
 		l.urgent = l.urgent || len(l.catalog.PendingDecreases) > 0 && report.PlansVersion > previous.PlansVersion ||
 			l.exceedsAllotment(&report) && !l.exceedsAllotment(&previous.ShardReport)
 	}
@@ -112,6 +113,7 @@ func (l *Leader) Step(
 	}
 	l.urgent = false
 	l.reserveTenantIDs(&change)
+	l.confirmTenantIDs(&change)
 	l.confirmCreatedShards(&change)
 	l.updateWorkers(&change)
 	l.updateOwnerships(&change)

@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/guard/control"
+	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 func TestGatewayRevokesOnlyKeysOfALostPeriod(t *testing.T) {
@@ -228,27 +228,30 @@ func TestSecondRestoreReusesNoKeyIDOfABulkCreation(t *testing.T) {
 }
 
 func TestNewTenantNeedsNoShardThatReportedToAnEarlierLeader(t *testing.T) {
-	knownbug.ExpectFailure(t, "shard-1 has not reported", func(t *testing.T) {
-		current := new(catalog.Catalog).Apply(&catalog.Change{
-			Settings: []catalog.Settings{catalog.DefaultSettings},
-			Shards:   []catalog.Shard{{ID: 0}, {ID: 1}},
-			Restore:  catalog.Restore{Epoch: 3},
-		})
-		createTenantUnderNewLeader := func(name string, reportingShards ...protocol.ShardID) error {
-			leader, err := control.NewLeader(current), control.ErrDeferred
-			for _, shard := range reportingShards {
-				leader.HandleShardReport(protocol.ShardReport{Shard: shard})
-			}
-			for stepCount := 0; errors.Is(err, control.ErrDeferred) && stepCount < 100; stepCount++ {
-				var change *catalog.Change
-				command := control.ApplyTenants([]control.TenantSpec{{Name: name}}, false)
-				change, err = leader.Step(current.Time.Add(control.StepInterval), control.StepInterval, 0, command)
-				current = current.Apply(change)
-				leader.SetCatalog(current)
-			}
-			return err
-		}
-		require.True(t, createTenantUnderNewLeader("first", 0, 1) == nil)
-		require.NoError(t, createTenantUnderNewLeader("second", 0))
+	current := new(catalog.Catalog).Apply(&catalog.Change{
+		Settings: []catalog.Settings{catalog.DefaultSettings},
+		Shards:   []catalog.Shard{{ID: 0}, {ID: 1}},
+		Restore:  catalog.Restore{Epoch: 3},
 	})
+	createTenantUnderNewLeader := func(name string, reportingShards ...protocol.ShardID) error {
+		var err error
+		current, err = new(catalog.Catalog).ApplyEncoded(codec.Append(nil, current.Snapshot()))
+		require.NoError(t, err)
+		leader, err := control.NewLeader(current), control.ErrDeferred
+		for _, shard := range reportingShards {
+			leader.HandleShardReport(protocol.ShardReport{Shard: shard})
+		}
+		for stepCount := 0; errors.Is(err, control.ErrDeferred) && stepCount < 100; stepCount++ {
+			var change *catalog.Change
+			command := control.ApplyTenants([]control.TenantSpec{{Name: name}}, false)
+			change, err = leader.Step(current.Time.Add(control.StepInterval), control.StepInterval, 0, command)
+			current = current.Apply(change)
+			leader.SetCatalog(current)
+		}
+		return err
+	}
+	require.NoError(t, createTenantUnderNewLeader("first", 0, 1))
+	require.NoError(t, createTenantUnderNewLeader("second", 0))
+	current = current.Apply(&catalog.Change{Restore: catalog.Restore{Epoch: 5}})
+	require.ErrorContains(t, createTenantUnderNewLeader("third", 0), "shard-1 has not reported")
 }

@@ -30,6 +30,7 @@ func (l *Leader) checkNewTenantIDs(change *catalog.Change) error {
 		report, isReported := l.reports[shard.ID]
 		switch {
 		case len(shard.Pending) > 0 || isReported && int(report.LastTenantID) <= len(current.Tenants):
+		case !isReported && current.TenantIDsEpoch == current.Restore.Epoch:
 		case isReported || current.Elapsed-l.leadingSince < shardReportTimeout:
 			return ErrDeferred
 		default:
@@ -38,6 +39,19 @@ func (l *Leader) checkNewTenantIDs(change *catalog.Change) error {
 		}
 	}
 	return nil
+}
+
+// confirmTenantIDs logs, once in each epoch, that the catalog has the tenant IDs of every shard. Later leaders of
+// that epoch then need no reports.
+func (l *Leader) confirmTenantIDs(change *catalog.Change) {
+	current := l.catalog
+	isUnconfirmed := func(shard catalog.Shard) bool {
+		report := l.reports[shard.ID]
+		return report.epoch != current.Restore.Epoch || int(report.LastTenantID) > len(current.Tenants)
+	}
+	if current.TenantIDsEpoch != current.Restore.Epoch && !slices.ContainsFunc(current.Shards, isUnconfirmed) {
+		change.TenantIDsEpoch = current.Restore.Epoch
+	}
 }
 
 // reserveTenantIDs adds a deleted tenant, named "#ID", for each tenant ID that only a shard knows.

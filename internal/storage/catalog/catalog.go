@@ -21,7 +21,7 @@ const (
 	suspectsFormatVersion = 3
 	restoreFormatVersion  = 4 // adds Restore, Ownerships, ChecksReservations, 8 predecessors and PrefillTokenTime
 	fencingFormatVersion  = 5 // adds the fencing tokens, Worker.ResultRetention and Worker.Predecessors
-	latestFormatVersion   = 6 // adds HeldSlots, and key IDs of over 32 bits
+	latestFormatVersion   = 6 // adds HeldSlots, TenantIDsEpoch, and key IDs of over 32 bits
 )
 
 // Change is one control log entry. Each list holds the new values of the
@@ -66,12 +66,14 @@ type Change struct {
 	SubjectTokens SubjectTokens
 	// HeldSlots replace the catalog's entries of the same models.
 	HeldSlots []ModelHeldSlots
+	// TenantIDsEpoch replaces the catalog's if it is not 0.
+	TenantIDsEpoch protocol.ClusterEpoch
 }
 
 // Code implements codec.Codable.
 func (h *Change) Code(c *codec.Coder) {
 	version := uint8(formatVersion)
-	if len(h.HeldSlots) > 0 || h.getMaxKeyID() > math.MaxUint32 {
+	if len(h.HeldSlots) > 0 || h.TenantIDsEpoch != 0 || h.getMaxKeyID() > math.MaxUint32 {
 		version = latestFormatVersion
 	} else if len(h.FencingTokens)+len(h.SubjectTokens) > 0 ||
 		slices.ContainsFunc(h.Workers, Worker.needsRetentionFormat) {
@@ -138,8 +140,9 @@ func (h *Change) Code(c *codec.Coder) {
 	}
 	if version >= latestFormatVersion {
 		codec.Slice(c, &h.HeldSlots)
+		codec.Uint(c, &h.TenantIDsEpoch)
 	} else if c.IsDecoding() {
-		h.HeldSlots = nil
+		h.HeldSlots, h.TenantIDsEpoch = nil, 0
 	}
 }
 
@@ -178,6 +181,8 @@ type Catalog struct {
 	SubjectTokens    SubjectTokens
 	// ChecksReservations never returns to false.
 	ChecksReservations bool
+	// TenantIDsEpoch is the last epoch in which Tenants was found to have the tenant IDs of every shard.
+	TenantIDsEpoch protocol.ClusterEpoch
 
 	tenantsByName map[string]protocol.TenantID
 	modelsByName  map[string]protocol.ModelID
@@ -212,6 +217,7 @@ func (c *Catalog) ApplyReusingWorkers(change *Change) *Catalog {
 	next.FencingTokens = c.FencingTokens.appendTokens(change.FencingTokens)
 	next.SubjectTokens = c.SubjectTokens.mergeTokens(change.SubjectTokens)
 	next.ChecksReservations = c.ChecksReservations || change.ChecksReservations
+	next.TenantIDsEpoch = cmp.Or(change.TenantIDsEpoch, c.TenantIDsEpoch)
 	for _, settings := range change.Settings {
 		next.Settings = settings
 	}
@@ -286,6 +292,7 @@ func (c *Catalog) Snapshot() *Change {
 		Ownerships:         c.Ownerships,
 		FencingTokens:      c.FencingTokens,
 		SubjectTokens:      c.SubjectTokens,
+		TenantIDsEpoch:     c.TenantIDsEpoch,
 	}
 }
 
