@@ -20,7 +20,6 @@ import (
 	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/storage/audit"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 // waitForDisk waits until dataDirectory has every earlier control change, and billedCount outcomes.
@@ -307,19 +306,4 @@ func TestCopiesKeepTheIdentityFormatOfAnEarlierRelease(t *testing.T) {
 	identity, err := os.ReadFile(filepath.Join(restored, "identity.json"))
 	require.NoError(t, err)
 	require.Contains(t, string(identity), `"format_version": 1,`)
-}
-
-func TestShardFromBeforeARemovalRestoresWithALaterControlLog(t *testing.T) {
-	knownbug.ExpectFailure(t, "before and after a guard joined or left", func(t *testing.T) {
-		c, _ := startDeployedCluster(t)
-		early, late := t.TempDir(), t.TempDir()
-		c.addGuard(4)
-		c.waitForDisk(c.getDataDirectory(2), 0)
-		c.requireOffline("backup", "--data-dir", c.getDataDirectory(2), "--to", early)
-		c.requireSuccess("member", "remove", "guard-1")
-		c.waitForDisk(c.getDataDirectory(2), 0)
-		c.requireOffline("backup", "--data-dir", c.getDataDirectory(2), "--to", late)
-		replaceDirectory(t, filepath.Join(late, "shard-0"), filepath.Join(early, "shard-0"))
-		c.requireOffline("restore", "--from", late, "--name", "guard-2", "--data-dir", t.TempDir())
-	})
 }

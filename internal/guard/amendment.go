@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
@@ -48,14 +47,7 @@ func buildAmendment(images imageSet, replacements []Replacement) (*amendment, er
 		if image == nil || len(image.voters) == 0 {
 			continue
 		}
-		replicas := slices.DeleteFunc(slices.Clone(shard.Replicas), func(id protocol.MemberID) bool {
-			return !slices.Contains(image.voters, id)
-		})
-		for _, id := range image.voters {
-			if !slices.Contains(replicas, id) {
-				replicas = append(replicas, id)
-			}
-		}
+		replicas := current.ListRestoredReplicas(&shard, image.voters)
 		if !slices.Equal(replicas, shard.Replicas) {
 			shard.Replicas = replicas
 			result.Shards = append(result.Shards, shard)

@@ -86,6 +86,7 @@ func RestoreBackups(ctx context.Context, config RestoreConfig) (_ []CopiedGroup,
 			return nil, err
 		}
 	}
+	images.dropRemovedVoters(images.getCatalog())
 	restored := identities[0]
 	if restored.Amendment, err = buildAmendment(images, config.Replacements); err != nil {
 		return nil, err

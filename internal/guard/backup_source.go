@@ -178,6 +178,20 @@ func (s imageSet) checkVoters(current *catalog.Catalog) error {
 	return nil
 }
 
+// dropRemovedVoters omits from each shard's voters the members that current has removed, if a quorum remains.
+// The shard resumes without them.
+func (s imageSet) dropRemovedVoters(current *catalog.Catalog) {
+	for group, image := range s {
+		remaining := slices.DeleteFunc(slices.Clone(image.voters), func(id protocol.MemberID) bool {
+			member := current.GetMember(id)
+			return member != nil && member.Removed
+		})
+		if group != protocol.ControlGroup && 2*len(remaining) > len(image.voters) {
+			image.voters = remaining
+		}
+	}
+}
+
 // mergeLatest takes over the images of other that are ahead of those of s, and closes the rest.
 func (s imageSet) mergeLatest(other imageSet) error {
 	for group, image := range other {

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -53,10 +54,7 @@ func newEpochCall(group *replication.Group, restored *amendment) controlCall {
 func (l *shardLeadership) waitForEpoch(group *replication.Group) bool {
 	n, ctx, epoch := l.host.node, l.ctx, protocol.GetTermEpoch(group.GetStatus().Term)
 	if epoch.IsDeclared() && uint64(l.startPosition.LastDecision) < epoch.GetBase() {
-		resumption := &catalog.ShardResumption{
-			Shard: l.host.id, Epoch: epoch, LastEntryTime: l.startPosition.Time, PlansVersion: l.startPosition.PlansVersion,
-		}
-		for n.commitShardResumption(ctx, resumption) != nil {
+		for n.commitShardResumption(ctx, l.buildResumption(group, epoch)) != nil {
 			if !wait.Sleep(ctx, SuperviseInterval) {
 				return false
 			}
@@ -68,6 +66,48 @@ func (l *shardLeadership) waitForEpoch(group *replication.Group) bool {
 		}
 	}
 	return true
+}
+
+func (l *shardLeadership) buildResumption(
+	group *replication.Group,
+	epoch protocol.ClusterEpoch,
+) *catalog.ShardResumption {
+	resumption := &catalog.ShardResumption{
+		Shard: l.host.id, Epoch: epoch, LastEntryTime: l.startPosition.Time, PlansVersion: l.startPosition.PlansVersion,
+	}
+	for _, replica := range group.GetStatus().Replicas {
+		if replica.Voter {
+			resumption.Voters = append(resumption.Voters, replica.ID)
+		}
+	}
+	return resumption
+}
+
+// removeAbsentReplicas removes the members of a restored log that run no replica: guards that have left the cluster,
+// and non-voters whose addition the backup interrupted. It returns once there is none, or the leadership ends.
+func (l *shardLeadership) removeAbsentReplicas(group *replication.Group) {
+	n := l.host.node
+	isAbsent := func(id protocol.MemberID, isVoter bool) bool {
+		member := n.GetCatalog().GetMember(id)
+		return member != nil && (member.Removed || !isVoter && !slices.Contains(n.listReplicas(l.host.id.Group()), id))
+	}
+	for wait.Sleep(l.ctx, SuperviseInterval) {
+		replicas := group.GetStatus().Replicas
+		index := slices.IndexFunc(replicas, func(r replication.Replica) bool { return isAbsent(r.ID, r.Voter) })
+		if index < 0 {
+			return
+		}
+		id := replicas[index].ID
+		err := group.RemoveMember(l.ctx, id, func(membership replication.Membership) error {
+			if !n.IsCatalogFresh() || !isAbsent(id, slices.Contains(membership.Voters, id)) {
+				return fmt.Errorf("member %d may host a replica", id)
+			}
+			return nil
+		})
+		if err == nil { // Otherwise the next round decides again.
+			l.host.logger.Info("removed a replica that no guard hosts since the restore", "member", id)
+		}
+	}
 }
 
 // commitShardResumption makes one attempt to commit control.ResumeShard through the control leader.

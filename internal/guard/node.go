@@ -245,6 +245,9 @@ func (n *Node) openGroup(number uint32, machine replication.StateMachine, into *
 		},
 	}
 	config.ListRecordedVoters = func() ([]protocol.MemberID, bool) { return n.listRecordedVoters(number) }
+	if number != protocol.ControlGroup {
+		config.ListHosts = config.ListRecordedVoters
+	}
 	config.Tuning = routing.GetTuning(number, n.config.SegmentBytes)
 	config.SnapshotBytes = 2 * n.config.SegmentBytes
 	if n.config.WatermarkDirectory != "" {

@@ -45,6 +45,9 @@ func (l *shardLeadership) run() {
 	if group == nil || !l.waitForEpoch(group) {
 		return
 	}
+	if l.host.node.GetCatalog().Restore.Epoch != 0 {
+		go l.removeAbsentReplicas(group)
+	}
 	// Both channels are unbuffered: a send returns when the receiver has finished with the previous value.
 	prepared, decided := make(chan *shardhost.Step), make(chan *shardhost.Step)
 	go l.prepareSteps(prepared)

@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -63,6 +64,13 @@ func ResumeShard(resumption *catalog.ShardResumption) Command {
 		}
 		if restore != current.Restore {
 			change.Restore = restore
+		}
+		// The guard that amended the catalog may have restored another backup of the shard.
+		if shard := current.GetShard(resumption.Shard); shard != nil && len(shard.Pending) == 0 {
+			replicas := current.ListRestoredReplicas(shard, resumption.Voters)
+			if len(replicas) > 0 && !slices.Equal(replicas, shard.Replicas) {
+				change.Shards = append(change.Shards, catalog.Shard{ID: shard.ID, Replicas: replicas})
+			}
 		}
 		// The shard's plans may be of the lost history. It accepts others, and a lease, only with a higher version.
 		if resumption.PlansVersion >= max(current.PlansVersion, 1) {

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"slices"
+
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
@@ -62,6 +64,8 @@ type ShardResumption struct {
 	// LastEntryTime is 0 if the log has no entry.
 	LastEntryTime protocol.Time
 	PlansVersion  uint64
+	// Voters are those of the log.
+	Voters []protocol.MemberID
 }
 
 // Code implements codec.Codable.
@@ -70,6 +74,19 @@ func (r *ShardResumption) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Epoch)
 	codec.Int(c, &r.LastEntryTime)
 	codec.Uint(c, &r.PlansVersion)
+	codec.SliceFunc(c, &r.Voters, codec.Uint[protocol.MemberID])
+}
+
+// ListRestoredReplicas returns the replicas of shard once it continues from a log with voters: those that are still
+// members. Current replicas keep their order.
+func (c *Catalog) ListRestoredReplicas(shard *Shard, voters []protocol.MemberID) (replicas []protocol.MemberID) {
+	for _, id := range slices.Concat(shard.Replicas, voters) {
+		member := c.GetMember(id)
+		if member != nil && !member.Removed && slices.Contains(voters, id) && !slices.Contains(replicas, id) {
+			replicas = append(replicas, id)
+		}
+	}
+	return replicas
 }
 
 // RestoreReport is what a gateway knew when its epoch ended.

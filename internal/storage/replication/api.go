@@ -81,6 +81,8 @@ type Config struct {
 	Peers func() []MemberID
 	// ListRecordedVoters is core.Config.ListRecordedVoters. Optional.
 	ListRecordedVoters func() (ids []MemberID, isKnown bool)
+	// ListHosts is core.Config.ListHosts. Optional.
+	ListHosts func() (ids []MemberID, isKnown bool)
 	// WatermarkFile is a path outside Directory that reveals a rollback of Directory. Optional.
 	WatermarkFile string
 	// Restored declares that Directory may be an old copy.

@@ -152,7 +152,7 @@ func (g *Group) startNode(contents wal.Contents) error {
 	}
 	g.node = core.New(g.getTime(), core.Config{
 		Self: g.config.Self, Incarnation: rand.Uint64() | 1, Host: (*host)(g), Logger: g.logger, Tuning: g.config.Tuning,
-		GetWallTime: time.Now, ListRecordedVoters: g.config.ListRecordedVoters,
+		GetWallTime: time.Now, ListRecordedVoters: g.config.ListRecordedVoters, ListHosts: g.config.ListHosts,
 	}, contents)
 	g.node.LacksHistory = true // until runRepair has checked
 	return g.checkRecoverable()

@@ -49,6 +49,9 @@ type Config struct {
 	// may be out of date. A recovering replica asks if its log names no other voter, because that log may be
 	// cut or old. It must not block or call the Node. Without it, the log decides.
 	ListRecordedVoters func() (ids []uint64, isKnown bool)
+	// ListHosts returns every member that runs a replica of the group, and false while that may be out of date. A
+	// restored log can name other voters, which never answer. It must not block or call the Node. Optional.
+	ListHosts func() (ids []uint64, isKnown bool)
 	Tuning
 }
 

@@ -68,8 +68,26 @@ func (r *resumer) listOtherVoters() (ids []uint64, isKnown bool) {
 	ids, isKnown = r.log.membership.Voters, slices.Contains(r.log.membership.Voters, r.config.Self)
 	if isKnown && len(ids) == 1 && r.config.ListRecordedVoters != nil {
 		ids, isKnown = r.config.ListRecordedVoters()
+	} else if hosts := r.listHostsIfVoterIsAbsent(); hosts != nil {
+		ids = hosts
 	}
 	return slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return id == r.config.Self }), isKnown
+}
+
+// listHostsIfVoterIsAbsent returns the group's hosts if they include this restored replica and a quorum of its voters,
+// but not all of those. Otherwise it returns nil. If every host waits, no replica of the group can have a leader.
+func (r *resumer) listHostsIfVoterIsAbsent() []uint64 {
+	if r.recovery.cause != wal.CauseRestored || r.config.ListHosts == nil {
+		return nil
+	}
+	hosts, isKnown := r.config.ListHosts()
+	voters := r.log.membership.Voters
+	present := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return !slices.Contains(hosts, id) })
+	if !isKnown || !slices.Contains(present, r.config.Self) ||
+		len(present) == len(voters) || len(present) < getQuorum(len(voters)) {
+		return nil
+	}
+	return hosts
 }
 
 func (r *resumer) listVoterPeers() []*peer {

@@ -69,3 +69,32 @@ func (s *simulator) emptySupersededDisks() bool {
 		return status.Recovery != wal.CauseNone || status.Term != leader.node.GetStatus().Term || m.applied > s.lastIndex
 	})
 }
+
+func TestRestoredGroupResumesWithoutAVoterOnlyIfAllHostsWait(t *testing.T) {
+	for _, test := range []struct {
+		hosts     []uint64
+		cause     wal.RecoveryCause
+		isResumed bool
+	}{
+		{[]uint64{2, 3}, wal.CauseRestored, true},
+		{[]uint64{2, 3}, wal.CauseMoved, false},
+		{nil, wal.CauseRestored, false},
+		{[]uint64{1, 2, 3}, wal.CauseRestored, false},
+		{[]uint64{2, 3, 4}, wal.CauseRestored, false}, // Member 4 may have a later log.
+		{[]uint64{2}, wal.CauseRestored, false},
+	} {
+		s := newSimulator(t, 1, 3, 0, core.Tuning{})
+		s.waitForLeader()
+		for _, m := range s.machines {
+			m.crash()
+		}
+		s.hosts = test.hosts
+		for _, m := range s.machines[1:] {
+			m.disk.state.Recovery = test.cause
+			m.start()
+		}
+		s.runFor(3 * time.Second)
+		require.Equal(t, test.isResumed, s.machines[1].node.GetStatus().Recovery == wal.CauseNone, "%+v", test)
+		require.Equal(t, test.isResumed, s.getLeader() != nil, "%+v", test)
+	}
+}

@@ -27,6 +27,7 @@ type simulator struct {
 	tasks    eventqueue.Queue[time.Duration, func()]
 	machines []*machine
 	trace    hash.Hash64 // of every message sent
+	hosts    []uint64    // for core.Config.ListHosts; nil means unknown
 
 	networkDelay, diskDelay time.Duration
 	lossRate                float64 // also the rate of duplicated and of very late messages
@@ -178,6 +179,7 @@ func (m *machine) start() {
 	m.process = process{incarnation: m.random.Uint64() | 1, applied: contents.Snapshot.Index}
 	config := core.Config{Self: m.id, Incarnation: m.incarnation, Host: m, Tuning: m.tuning,
 		GetWallTime: func() time.Time { return time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC).Add(m.now) }}
+	config.ListHosts = func() ([]uint64, bool) { return m.hosts, m.hosts != nil }
 	m.node = core.New(m.now, config, contents)
 	m.finishStep()
 }

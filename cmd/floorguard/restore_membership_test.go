@@ -1,0 +1,134 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/floorguard/floorguard/internal/guard/admin"
+	"github.com/floorguard/floorguard/internal/storage/replication/core"
+	"github.com/floorguard/floorguard/internal/storage/wal"
+)
+
+// backUpSecondGuard returns a backup of guard-2 with every earlier control change, and billedCount outcomes.
+func (c *deployedCluster) backUpSecondGuard(billedCount int) string {
+	backup := c.TempDir()
+	c.waitForDisk(c.getDataDirectory(2), billedCount)
+	c.requireOffline("backup", "--data-dir", c.getDataDirectory(2), "--to", backup)
+	return backup
+}
+
+// countStoredMembers returns the count of voters and non-voters in the log of a replica.
+func countStoredMembers(t require.TestingT, directory string) int {
+	image, err := wal.InspectImage(directory)
+	require.NoError(t, err)
+	require.NoError(t, image.Close())
+	count := len(image.GetContents().Snapshot.Membership.ListMembers())
+	for _, entry := range image.GetContents().Entries {
+		state, changes := &raftpb.ConfState{}, &raftpb.ConfChangeV2{}
+		switch entry.Kind {
+		case wal.KindBootstrap:
+			require.NoError(t, proto.Unmarshal(entry.Data, state))
+		case wal.KindMembershipChange:
+			require.NoError(t, proto.Unmarshal(entry.Data, changes))
+		default:
+		}
+		count += len(state.GetVoters())
+		for _, change := range changes.GetChanges() {
+			count += map[core.Change]int{core.ChangeAddNonVoter: 1, core.ChangeRemove: -1}[change.GetType()]
+		}
+	}
+	return count
+}
+
+// waitForShardReplicas waits until the replicas of shard-0 are voters, and have the sorted names.
+func (c *deployedCluster) waitForShardReplicas(names ...string) {
+	c.waitForStatus(func(status admin.Status) bool {
+		shard := status.Shards[0].GroupStatus
+		return slices.Equal(names, listReplicaNames(shard)) &&
+			!slices.ContainsFunc(shard.Replicas, func(replica admin.ReplicaStatus) bool { return replica.State != "voter" })
+	})
+	require.EventuallyWithT(c, func(collect *assert.CollectT) { // The status has only the catalog's replicas.
+		require.Equal(collect, len(names), countStoredMembers(collect, filepath.Join(c.getDataDirectory(2), "shard-0")))
+	}, waitTimeout, pollInterval)
+}
+
+func TestShardFromBeforeARemovalRestoresWithALaterControlLog(t *testing.T) {
+	for _, backupTime := range []string{"before the addition", "after the addition"} {
+		t.Run(backupTime, func(t *testing.T) {
+			t.Parallel()
+			c, key := startDeployedCluster(t)
+			c.waitForGateways(key)
+			tickets := c.completeRequests(key, "before", 20)
+			early, replicas := c.backUpSecondGuard(22), []string{"guard-2", "guard-3"} // 2 are those of waitForGateways.
+			c.addGuard(4)
+			if backupTime == "after the addition" {
+				c.waitForGateways(key)
+				early, replicas = c.backUpSecondGuard(24), append(replicas, "guard-4")
+			}
+			c.requireSuccess("member", "remove", "guard-1")
+			late := c.backUpSecondGuard(0)
+			for _, name := range []string{"shard-0", "shard-0-ids"} {
+				replaceDirectory(t, filepath.Join(late, name), filepath.Join(early, name))
+			}
+			c.restoreGuards([]int{2, 3, 4}, key, "--from", late)
+			c.waitForShardReplicas(replicas...)
+			for index, result := range c.sendCompletions(key, "before", len(tickets)) {
+				require.Equal(t, tickets[index], result.ticket)
+			}
+			c.requireSuccess("member", "add", "guard-4", "--groups", "shard-0")
+			c.waitForShardReplicas("guard-2", "guard-3", "guard-4")
+			c.backUpSecondGuard(0)
+		})
+	}
+}
+
+// guard-1 resumes the control group, and has the shard's log from before its replica moved to guard-4.
+func TestGuardsRestoreAShardFromBothSidesOfAMove(t *testing.T) {
+	t.Parallel()
+	c, key := startDeployedCluster(t)
+	early := c.backUpSecondGuard(0)
+	c.addGuard(4)
+	c.requireSuccess("member", "remove", "guard-1", "--groups", "shard-0")
+	c.waitForGateways(key)
+	tickets := c.completeRequests(key, "before", 20)
+	late, mixed := c.backUpSecondGuard(22), t.TempDir()
+	replaceDirectory(t, mixed, late)
+	for _, name := range []string{"shard-0", "shard-0-ids"} {
+		replaceDirectory(t, filepath.Join(mixed, name), filepath.Join(early, name))
+	}
+	c.terminateGuards()
+	for index, source := range []string{mixed, late, mixed, mixed} {
+		c.restoreGuard(index+1, "--from", source)
+	}
+	c.acknowledgeRestore(key)
+	c.waitForShardReplicas("guard-2", "guard-3", "guard-4")
+	for index, result := range c.sendCompletions(key, "before", len(tickets)) {
+		require.Equal(t, tickets[index], result.ticket)
+	}
+}
+
+func TestBackupFromDuringAnAdditionLeavesNoReplicaDown(t *testing.T) {
+	t.Parallel()
+	c, key := startDeployedCluster(t)
+	c.addGuard(4)
+	c.requireSuccess("member", "remove", "guard-4", "--groups", "shard-0")
+	// A file at the path of its request IDs keeps guard-4 from opening the replica, which stays a non-voter.
+	require.NoError(t, c.processes["guard-4"].terminate())
+	path := filepath.Join(c.getDataDirectory(4), "shard-0-ids")
+	require.NoError(t, os.RemoveAll(path))
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
+	c.startGuard(4)
+	c.waitForStatus(func(status admin.Status) bool {
+		_, err := c.runCommand("member", "add", "guard-4", "--groups", "shard-0", "--timeout", "1s")
+		return err != nil && len(status.Shards[0].Replicas) == 4
+	})
+	c.restoreGuards([]int{1, 2, 3, 4}, key, "--from", c.backUpSecondGuard(0))
+	c.waitForShardReplicas("guard-1", "guard-2", "guard-3")
+}
