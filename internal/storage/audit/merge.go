@@ -213,16 +213,20 @@ func (s *scan) openShard(ctx context.Context, shard protocol.ShardID) (opened *s
 				opened.ended = true
 				return nil
 			}
-			s.readCount++
-			if s.log.Progress != nil {
-				s.log.Progress(s.readCount, max(s.totalCount, s.readCount))
-			}
+			s.countReadSegment()
 		}
 		opened.head, err = newShardEntry(&decoder, opened.group, entries[0])
 		entries = entries[1:]
 		return err
 	}
 	return opened, stop, nil
+}
+
+func (s *scan) countReadSegment() {
+	s.readCount++
+	if s.log.Progress != nil {
+		s.log.Progress(s.readCount, max(s.totalCount, s.readCount))
+	}
 }
 
 func newShardEntry(decoder *record.Decoder, group uint32, source wal.Entry) (entry, error) {

@@ -123,6 +123,8 @@ type reportBuilder struct {
 	windows    map[windowKey]*windowState
 	rows       map[windowKey]*ReportRow
 	coverage   map[uint32]*coverage.Tracker // by group
+	// lastIndexes has the index of the last scanned entry, by group.
+	lastIndexes []uint64
 	// releasedBelow is the window below which states were last released.
 	releasedBelow protocol.Window
 }
@@ -139,20 +141,29 @@ func (l *Log) ComputeReport(ctx context.Context, query Query) (*Report, error) {
 	}
 	s.start -= coverage.MaxSilentWindows.Start() // A gateway that fell silent before the range affects it.
 	b := &reportBuilder{
-		scan:       s,
-		interval:   protocol.Window(interval / time.Second),
-		contracted: l.control.listContracts(&s.filter),
-		windows:    map[windowKey]*windowState{},
-		rows:       map[windowKey]*ReportRow{},
-		coverage:   map[uint32]*coverage.Tracker{},
+		scan:        s,
+		interval:    protocol.Window(interval / time.Second),
+		contracted:  l.control.listContracts(&s.filter),
+		windows:     map[windowKey]*windowState{},
+		rows:        map[windowKey]*ReportRow{},
+		coverage:    map[uint32]*coverage.Tracker{},
+		lastIndexes: make([]uint64, len(l.shards)+1),
 	}
 	for _, shard := range s.shards {
 		b.coverage[shard.Group()] = coverage.NewTracker()
 	}
-	s.onEntry = func(next *entry) { b.coverage[next.group].ObserveTime(next.header.Time, s.to) }
+	s.onEntry = func(next *entry) {
+		b.coverage[next.group].ObserveTime(next.header.Time, s.to)
+		b.lastIndexes[next.group] = next.index
+	}
 	openCount, err := s.visitWindows(ctx, b.visitEvent, b.finishChunk)
 	if err != nil {
 		return nil, err
+	}
+	for _, shard := range s.shards {
+		if err := b.addUnscannedGateways(ctx, shard); err != nil {
+			return nil, err
+		}
 	}
 	b.addOpenTickets()
 	b.markIncomplete()
@@ -414,7 +425,7 @@ func (b *reportBuilder) finishChunk(now protocol.Time) bool {
 		b.releasedBelow = limit
 	}
 	for _, shard := range b.coverage {
-		if shard.AwaitsCounts(b.to) {
+		if shard.AwaitsCounts() {
 			return true
 		}
 	}

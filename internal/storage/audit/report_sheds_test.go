@@ -1,6 +1,8 @@
 package audit_test
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,6 +11,7 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/audit"
 	"github.com/floorguard/floorguard/internal/storage/audit/audittest"
 	"github.com/floorguard/floorguard/internal/storage/record"
+	"github.com/floorguard/floorguard/internal/storage/wal"
 	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
@@ -151,10 +154,61 @@ func TestReportWithAnEndAwaitsASilentGateway(t *testing.T) {
 	require.True(t, rows[len(rows)-1].Incomplete)
 }
 
-// The scan begins after the gateway's last record, and so does not await it.
+// The scan begins after the gateway's last record, and ends before its return.
 func TestReportWithAnEndMarksAPartitionThatSpansItsScan(t *testing.T) {
-	const reason = "the row is not marked incomplete"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		require.True(t, computePartitionTotals(t, lateDeliveryOffset, uncountedPartition).Incomplete, reason)
-	})
+	require.True(t, computePartitionTotals(t, lateDeliveryOffset, uncountedPartition).Incomplete)
+}
+
+// writeGatewaySuccession writes a log in which one gateway counts every window. Another one counts the first, and its
+// successor starts at successorOffset.
+func writeGatewaySuccession(t *testing.T, isFinal bool, successorOffset int) (directory string) {
+	history, directory := audittest.NewHistory(1, 1, 1, 5), t.TempDir()
+	for offset := range successorOffset + 20 {
+		window := audittest.Start + protocol.Window(offset)
+		counts := protocol.Counts{From: window, Through: window}
+		records := []record.Record{
+			gatewayRecord, &record.Counts{Counts: counts}, &record.LearnerMode{Reason: string(make([]byte, 1000))},
+		}
+		if counts.Final = offset == 0 && isFinal; offset == 0 || offset >= successorOffset {
+			incarnation := protocol.Incarnation(2 + min(offset, 1)).WithNameTag("cut-off")
+			records = append(records, &record.Gateway{Incarnation: incarnation}, &record.Counts{Counts: counts})
+		}
+		history.Shards[0].AppendEntry(getTime(float64(offset+1)), records...)
+	}
+	history.Write(t, directory, 100_000)
+	return directory
+}
+
+func computeWindowReport(t *testing.T, directory string, offset int) (*audit.Report, error) {
+	query := audit.Query{From: getTime(float64(offset)).UTC(), To: getTime(float64(offset + 1)).UTC()}
+	return openDirectories(t, directory).ComputeReport(t.Context(), query)
+}
+
+func TestSilenceOfAGatewayIsMarkedUntilItsSuccessorStarts(t *testing.T) {
+	const successorOffset = 5000
+	for _, isFinal := range []bool{false, true} {
+		directory := writeGatewaySuccession(t, isFinal, successorOffset)
+		for _, offset := range []int{10, 400, 3000, successorOffset - 1, successorOffset + 5} {
+			report, err := computeWindowReport(t, directory, offset)
+			require.NoError(t, err)
+			require.Equal(t, !isFinal && offset < successorOffset, report.Contracts[0].Incomplete, "offset %d", offset)
+		}
+	}
+}
+
+func TestReportIgnoresDamageOutsideItsScan(t *testing.T) {
+	directory := writeGatewaySuccession(t, false, 6000)
+	reader, err := wal.OpenReader(filepath.Join(directory, "shard-0"))
+	require.NoError(t, err)
+	path := reader.Segments[len(reader.Segments)-4].Path
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	content[len(content)-20] ^= 0xff
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+
+	report, err := computeWindowReport(t, directory, 400)
+	require.NoError(t, err)
+	require.True(t, report.Contracts[0].Incomplete)
+	_, err = computeWindowReport(t, directory, 5000)
+	require.ErrorIs(t, err, wal.ErrCorrupt)
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
-// MaxSilentWindows is how long a gateway whose counts stop is presumed to be alive
+// MaxSilentWindows is how long a gateway whose counts stop, and that has no successor, is presumed to be alive
 // and shedding. The log cannot tell a dead gateway from a partitioned one.
 const MaxSilentWindows protocol.Window = 300
 
@@ -20,6 +20,8 @@ const MaxDelayWindows = 3600 + MaxSilentWindows
 
 // Range is an inclusive range, empty if Last is below First.
 type Range struct{ First, Last protocol.Window }
+
+func (r Range) isEmpty() bool { return r.Last < r.First }
 
 // gatewayState is what one shard's log tells of a gateway incarnation.
 type gatewayState struct {
@@ -72,7 +74,7 @@ func (c *Tracker) AddCounts(id protocol.Incarnation, counts *protocol.Counts) {
 	if counts.Uncounted != (protocol.WindowSpan{}) {
 		c.uncounted = append(c.uncounted, Range(counts.Uncounted))
 	}
-	if state.counted.Last < state.counted.First {
+	if state.counted.isEmpty() {
 		state.counted = Range{counts.From, counts.From - 1}
 	}
 	if !counts.Partial {
@@ -80,16 +82,35 @@ func (c *Tracker) AddCounts(id protocol.Incarnation, counts *protocol.Counts) {
 	}
 }
 
-// AwaitsCounts reports whether reading on may add counts to the range that ends at rangeEnd. Within MaxDelayWindows,
-// also a gateway that the log has not shown so far may deliver some.
-func (c *Tracker) AwaitsCounts(rangeEnd protocol.Time) bool {
-	if c.activeWindowsAfter < MaxDelayWindows {
-		return true
+// AwaitsCounts reports whether a gateway that is cut off may still keep counts of the range.
+func (c *Tracker) AwaitsCounts() bool { return c.activeWindowsAfter < MaxDelayWindows }
+
+// Merge takes over the gateways of other, which followed an adjacent part of the log, earlier or later.
+func (c *Tracker) Merge(other *Tracker) {
+	c.uncounted = append(c.uncounted, other.uncounted...)
+	for id, added := range other.gateways {
+		state := c.gateways[id]
+		switch {
+		case state == nil:
+			c.gateways[id] = added
+			continue
+		case !state.counted.isEmpty() && !added.counted.isEmpty():
+			state.counted = Range{min(state.counted.First, added.counted.First), max(state.counted.Last, added.counted.Last)}
+		case state.counted.isEmpty() && (!added.counted.isEmpty() || added.counted.First < state.counted.First):
+			state.counted = added.counted
+		}
+		state.lastSeen, state.final = max(state.lastSeen, added.lastSeen), state.final || added.final
 	}
-	states := slices.Collect(maps.Values(c.gateways))
-	return slices.ContainsFunc(states, func(state *gatewayState) bool {
-		return !state.final && state.counted.Last < (rangeEnd-1).Window() && !slices.ContainsFunc(states, state.isReplacedBy)
-	})
+}
+
+// LacksPredecessor reports whether the earliest gateway of some name starts in window first or later. An earlier part
+// of the log may then have a gateway of that name that was silent until that start.
+func (c *Tracker) LacksPredecessor(first protocol.Window) bool {
+	hasStarted := map[uint16]bool{}
+	for _, state := range c.gateways {
+		hasStarted[state.nameTag] = hasStarted[state.nameTag] || state.counted.First < first
+	}
+	return slices.Contains(slices.Collect(maps.Values(hasStarted)), false)
 }
 
 // isReplacedBy reports whether other has the gateway's name, starts after its last record, and outlives it.
@@ -100,8 +121,8 @@ func (s *gatewayState) isReplacedBy(other *gatewayState) bool {
 
 // ListGaps returns the parts of bounds, possibly overlapping, that are uncounted, or that
 // follow the last counts of a gateway that did not stop in order. The second kind ends when a
-// gateway of the same name starts, or after MaxSilentWindows. Another gateway's start does not show
-// that the silent one has stopped shedding.
+// gateway of the same name starts, or without one after MaxSilentWindows. Another gateway's start does not
+// show that the silent one has stopped shedding.
 func (c *Tracker) ListGaps(bounds Range) []Range {
 	byStart := slices.SortedFunc(
 		maps.Values(c.gateways),
@@ -121,7 +142,7 @@ func (c *Tracker) ListGaps(bounds Range) []Range {
 	})
 	for _, state := range silent {
 		gap := Range{state.counted.Last + 1, state.lastSeen + MaxSilentWindows}
-		if index := slices.IndexFunc(byStart, state.isReplacedBy); index >= 0 && byStart[index].counted.First <= gap.Last {
+		if index := slices.IndexFunc(byStart, state.isReplacedBy); index >= 0 {
 			gap.Last = byStart[index].counted.First
 			byStart = slices.Delete(byStart, index, index+1)
 		}
@@ -130,7 +151,7 @@ func (c *Tracker) ListGaps(bounds Range) []Range {
 	for index, gap := range gaps {
 		gaps[index] = Range{max(gap.First, bounds.First), min(gap.Last, bounds.Last)}
 	}
-	return slices.DeleteFunc(gaps, func(gap Range) bool { return gap.Last < gap.First })
+	return slices.DeleteFunc(gaps, Range.isEmpty)
 }
 
 // RestoreGateway takes a gateway from a snapshot of the ledger. A snapshot does not say whether it stopped in order.

@@ -33,6 +33,9 @@ const (
 	maxBodyBytes = 1 << 30
 )
 
+// statusCorrupt is the HTTP status of a wal.ErrCorrupt.
+const statusCorrupt = http.StatusInternalServerError
+
 // errPermanent marks a refusal, such as of the token, that no retry can change.
 var errPermanent = errors.New("request refused")
 
@@ -101,6 +104,8 @@ func (s *Source) get(ctx context.Context, guardURL string, group uint32, resourc
 		err := fmt.Errorf("%s: %s: %s", guardURL, response.Status, strings.TrimSpace(string(message)))
 		if response.StatusCode < http.StatusInternalServerError {
 			err = fmt.Errorf("%w: %w", errPermanent, err)
+		} else if response.StatusCode == statusCorrupt {
+			err = fmt.Errorf("%w: %w", wal.ErrCorrupt, err)
 		}
 		return nil, err
 	}
@@ -318,6 +323,7 @@ func (s *Source) readEntries(
 			if content, err = audit.DecodeEntryRange(body); err == nil {
 				return content.Entries, nil
 			}
+			err = errors.New(url + ": " + err.Error()) // A damaged response is no wal.ErrCorrupt of the segment.
 		}
 		failures = append(failures, err)
 		replicas.moveToEnd(url)

@@ -99,6 +99,8 @@ func NewHandler(config HandlerConfig) http.Handler {
 			switch {
 			case errors.As(err, new(*strconv.NumError)):
 				http.Error(writer, err.Error(), http.StatusBadRequest)
+			case errors.Is(err, wal.ErrCorrupt):
+				http.Error(writer, err.Error(), statusCorrupt)
 			case err != nil:
 				http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 			default:

@@ -1,0 +1,120 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/audit/coverage"
+	"github.com/floorguard/floorguard/internal/storage/record"
+	"github.com/floorguard/floorguard/internal/storage/wal"
+)
+
+// A gateway can be cut off from before a report's scan until after it. Only its return shows that, or the start of a
+// successor together with its own last record. A report therefore also reads the gateways' records outside its scan.
+
+// gatewayRecords is the Gateway and Counts records of one segment.
+type gatewayRecords struct {
+	tracker *coverage.Tracker
+	// sheds and lateResponses are those of the report's range.
+	sheds         []protocol.Shed
+	lateResponses []protocol.LateResponses
+}
+
+// addUnscannedGateways adds the records of shard after the scan, and before it as far as a predecessor is unknown.
+func (b *reportBuilder) addUnscannedGateways(ctx context.Context, shard protocol.ShardID) error {
+	group, segments := shard.Group(), b.log.shards[shard]
+	tracker, lastIndex := b.coverage[group], b.lastIndexes[group]
+	position, err := seekTime(ctx, segments, b.start)
+	if err != nil || len(segments) == 0 {
+		return err
+	}
+	later := segments[max(position, findSegment(segments, lastIndex+1)):]
+	b.totalCount = max(b.totalCount, b.readCount) + len(later)
+	isLater := func(next *entry) bool { return next.index > lastIndex && next.header.Time >= b.start }
+	for records, err := range b.readGatewayRecords(ctx, group, later, isLater) {
+		if err != nil {
+			return err
+		}
+		b.countReadSegment()
+		tracker.Merge(records.tracker)
+		b.addSheds(records.sheds)
+		b.addLateResponses(records.lateResponses)
+	}
+	if !tracker.LacksPredecessor(b.from.Window()) {
+		return nil
+	}
+	earlier := slices.Clone(segments[:position+1])
+	slices.Reverse(earlier)
+	isEarlier := func(next *entry) bool { return next.header.Time < b.start }
+	for records, err := range b.readGatewayRecords(ctx, group, earlier, isEarlier) {
+		if err != nil {
+			return err
+		}
+		b.countReadSegment()
+		if tracker.Merge(records.tracker); !tracker.LacksPredecessor(b.from.Window()) {
+			break
+		}
+	}
+	return nil
+}
+
+// readGatewayRecords yields the records of the selected entries of each of segments. A corrupt segment has none:
+// damage outside the scan must not make a range unreadable.
+func (b *reportBuilder) readGatewayRecords(
+	ctx context.Context,
+	group uint32,
+	segments []Segment,
+	isSelected func(*entry) bool,
+) iter.Seq2[*gatewayRecords, error] {
+	return mapOrdered(ctx, iterateSlice(segments), getParallelism()/2+1, func(segment Segment) (*gatewayRecords, error) {
+		entries, err := segment.Read(ctx)
+		if errors.Is(err, wal.ErrCorrupt) {
+			entries = nil
+		} else if err != nil {
+			return nil, fmt.Errorf("%s: %w", protocol.GetGroupName(group), err)
+		}
+		records := &gatewayRecords{tracker: coverage.NewTracker()}
+		var decoder record.Decoder
+		var events []event
+		for _, stored := range entries {
+			source, err := newShardEntry(&decoder, group, stored)
+			if err != nil {
+				return nil, err
+			} else if !isSelected(&source) {
+				continue
+			}
+			if events, err = b.appendEvents(events[:0], &decoder, &source, 0); err != nil {
+				return nil, err
+			}
+			for index := range events {
+				records.addEvent(&events[index], source.header.Time.Window(), &b.filter)
+			}
+		}
+		return records, nil
+	})
+}
+
+func (r *gatewayRecords) addEvent(next *event, now protocol.Window, selected *filter) {
+	if next.kind == eventGateway {
+		r.tracker.ObserveGateway(protocol.Incarnation(next.id), now)
+	}
+	if next.kind != eventCounts {
+		return
+	}
+	counts := next.detail.(*protocol.Counts)
+	r.tracker.AddCounts(protocol.Incarnation(next.id), counts)
+	for _, shed := range counts.Shed {
+		if selected.containsWindow(shed.Window) {
+			r.sheds = append(r.sheds, shed)
+		}
+	}
+	for _, late := range counts.LateResponses {
+		if selected.containsWindow(late.Window) {
+			r.lateResponses = append(r.lateResponses, late)
+		}
+	}
+}
