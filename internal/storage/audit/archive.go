@@ -165,11 +165,10 @@ func Prune(ctx context.Context, dataDirectory, archiveDirectory string) (removed
 		return 0, err
 	}
 	for _, group := range groups[1:] {
-		name := protocol.GetGroupName(group)
-		count, err := wal.Prune(ctx, filepath.Join(dataDirectory, name), filepath.Join(archiveDirectory, name))
+		count, err := pruneShard(ctx, dataDirectory, archiveDirectory, group)
 		removedCount += count
 		if err != nil {
-			return removedCount, fmt.Errorf("%s: %w", name, err)
+			return removedCount, fmt.Errorf("%s: %w", protocol.GetGroupName(group), err)
 		}
 	}
 	return removedCount, nil

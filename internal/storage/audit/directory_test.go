@@ -14,7 +14,6 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/audit/audittest"
 	"github.com/floorguard/floorguard/internal/storage/record"
 	"github.com/floorguard/floorguard/internal/storage/wal"
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 func TestArchiveAndPruneKeepTheHistory(t *testing.T) {
@@ -66,15 +65,14 @@ func pruneAdmission(t *testing.T) (data, archive string) {
 }
 
 func TestExportOfATenantIgnoresAnothersPrunedAdmission(t *testing.T) {
-	knownbug.ExpectFailure(t, "ticket 0-1: pass its --archive", func(t *testing.T) {
-		data, _ := pruneAdmission(t)
-		require.Empty(t, exportLines(t, openDirectories(t, data), audit.Query{From: getTime(20).UTC(), Tenant: "tenant-2"}))
-	})
+	data, _ := pruneAdmission(t)
+	require.Empty(t, exportLines(t, openDirectories(t, data), audit.Query{From: getTime(20).UTC(), Tenant: "tenant-2"}))
 }
 
 func TestExportFailsIfATicketsAdmissionWasPruned(t *testing.T) {
 	data, archive := pruneAdmission(t)
-	for _, query := range []audit.Query{{From: getTime(20).UTC()}, {From: getTime(20).UTC(), RequestID: "a"}} {
+	for _, query := range []audit.Query{{}, {RequestID: "a"}, {Tenant: "tenant-1"}} {
+		query.From = getTime(20).UTC()
 		require.ErrorContains(
 			t,
 			openDirectories(t, data).Export(t.Context(), query, io.Discard),

@@ -72,6 +72,8 @@ type ticketJoin struct {
 	segments  []Segment
 	// earlier holds what reading backwards has learned of tickets whose decisions are unread.
 	earlier map[protocol.DecisionID]earlierTicket
+	// pruned is nil until an export needs it.
+	pruned PrunedTickets
 }
 
 type earlierTicket struct {
@@ -144,12 +146,15 @@ func (j *ticketJoin) joinEvent(next *event) {
 }
 
 // readBackwards adds the tickets from id upwards that were open when the scan began.
-// It fails if the decision of id was pruned.
+// It fails if the decision of id was pruned, unless the export does not select that ticket.
 func (s *scan) readBackwards(ctx context.Context, join *ticketJoin, group uint32, id protocol.DecisionID) (err error) {
 	var decoder record.Decoder
 	var events []event
 	for id <= join.readAbove {
 		if len(join.unread)+len(join.segments) == 0 {
+			if s.isOfAnotherTenant(ctx, join, group, id) {
+				return nil
+			}
 			return fmt.Errorf("%s was pruned before index %d, after the admission of ticket %s: pass its --archive",
 				protocol.GetGroupName(group), join.nextIndex, id.AppendText(nil, protocol.ShardID(group-1)))
 		}

@@ -38,6 +38,8 @@ type Source interface {
 	ListSegments(ctx context.Context, group uint32) ([]Segment, error)
 	// Verify checks all that the source stores of a group, and returns one result for each copy.
 	Verify(ctx context.Context, group uint32) ([]Verification, error)
+	// ReadPrunedTickets returns those of a shard. It omits what it cannot read.
+	ReadPrunedTickets(ctx context.Context, group uint32) PrunedTickets
 }
 
 // Log is a fixed prefix of every group's history.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -353,4 +354,18 @@ func (s *Source) Verify(ctx context.Context, group uint32) ([]audit.Verification
 	}
 	requests.Wait()
 	return results, ctx.Err()
+}
+
+// ReadPrunedTickets implements audit.Source. It asks every replica, because each is pruned separately.
+func (s *Source) ReadPrunedTickets(ctx context.Context, group uint32) audit.PrunedTickets {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	tickets := audit.PrunedTickets{}
+	for _, result := range s.probeGuards(ctx, group, false) {
+		var stored audit.PrunedTickets
+		if result.err == nil && s.getJSON(ctx, result.url, group, "pruned-tickets", &stored) == nil {
+			maps.Copy(tickets, stored)
+		}
+	}
+	return tickets
 }

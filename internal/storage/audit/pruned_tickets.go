@@ -1,0 +1,118 @@
+package audit
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"os"
+	"path/filepath"
+
+	"github.com/floorguard/floorguard/internal/base/atomicfile"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/record"
+	"github.com/floorguard/floorguard/internal/storage/wal"
+)
+
+// Only a ticket's admission has its tenant. Prune therefore saves the tenants of the tickets that are open after the
+// last pruned entry, so that an export of one tenant can skip those of the others. Ticket IDs never repeat, so an old
+// file is incomplete but not wrong. An export fails at a ticket that the file lacks.
+
+// prunedTicketsName is a file in a shard's directory: an EntryRange whose one entry is PrunedTickets as JSON.
+const prunedTicketsName = "pruned-tickets"
+
+// PrunedTickets maps open tickets whose admissions were pruned to their tenants.
+type PrunedTickets map[protocol.DecisionID]protocol.TenantID
+
+// ReadPrunedTickets implements Source.
+func (d Directories) ReadPrunedTickets(_ context.Context, group uint32) PrunedTickets {
+	tickets := PrunedTickets{}
+	for _, directory := range d {
+		data, err := os.ReadFile(filepath.Join(directory, protocol.GetGroupName(group), prunedTicketsName))
+		if err != nil {
+			continue
+		}
+		var stored PrunedTickets
+		content, err := DecodeEntryRange(data)
+		if err == nil && len(content.Entries) == 1 && json.Unmarshal(content.Entries[0].Data, &stored) == nil {
+			maps.Copy(tickets, stored)
+		}
+	}
+	return tickets
+}
+
+// pruneShard is wal.Prune, followed by an update of the shard's PrunedTickets from the archive's copies.
+func pruneShard(ctx context.Context, dataDirectory, archiveDirectory string, group uint32) (int, error) {
+	name := protocol.GetGroupName(group)
+	path, archivePath := filepath.Join(dataDirectory, name), filepath.Join(archiveDirectory, name)
+	before, beforeError := wal.OpenReaderWithLostGaps(path)
+	removedCount, err := wal.Prune(ctx, path, archivePath)
+	if err != nil || removedCount == 0 {
+		return removedCount, err
+	}
+	after, afterError := wal.OpenReaderWithLostGaps(path)
+	archive, archiveError := wal.OpenReaderAfterGaps(archivePath)
+	// wal.Prune accepts a log with a gap that is under repair, which a reader refuses. The file then stays as it is.
+	if beforeError == nil && afterError == nil && archiveError == nil && before.Start.Index < after.Start.Index {
+		segments := convertSegments(archive.Segments)
+		segments = segments[findSegment(segments, before.Start.Index+1):findSegment(segments, after.Start.Index+1)]
+		tickets := Directories{dataDirectory}.ReadPrunedTickets(ctx, group)
+		if err = tickets.applySegments(ctx, group, segments); err == nil {
+			err = tickets.writeFile(filepath.Join(path, prunedTicketsName), after.Start.Index)
+		}
+	}
+	return removedCount, err
+}
+
+func (p PrunedTickets) applySegments(ctx context.Context, group uint32, segments []Segment) error {
+	s := &scan{filter: filter{from: minTime, to: maxTime}}
+	var decoder record.Decoder
+	var events []event
+	for entries, err := range readSegments(ctx, segments, 1) {
+		if err != nil {
+			return err
+		}
+		for _, stored := range entries {
+			source, err := newShardEntry(&decoder, group, stored)
+			if err == nil {
+				events, err = s.appendEvents(events[:0], &decoder, &source, 0)
+			}
+			if err != nil {
+				return err
+			}
+			for index := range events {
+				switch next := &events[index]; next.kind {
+				case eventAdmit:
+					p[next.id] = next.tenant
+				case eventOutcome:
+					delete(p, next.id)
+				default:
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (p PrunedTickets) writeFile(path string, prunedIndex uint64) error {
+	data, err := json.Marshal(p)
+	if err != nil {
+		return err
+	}
+	content := EntryRange{prunedIndex, prunedIndex, []wal.Entry{{Index: prunedIndex, Data: data}}}
+	return atomicfile.Write(path, content.Encode(), 0o600)
+}
+
+// isOfAnotherTenant reports whether ticket id, whose admission was pruned, is known not to be of the selected tenant.
+func (s *scan) isOfAnotherTenant(ctx context.Context, join *ticketJoin, group uint32, id protocol.DecisionID) bool {
+	if s.tenant == 0 {
+		return false
+	}
+	if join.pruned == nil {
+		join.pruned = PrunedTickets{}
+		for _, source := range s.log.sources {
+			maps.Copy(join.pruned, source.ReadPrunedTickets(ctx, group))
+		}
+	}
+	tenant, isKnown := join.pruned[id]
+	return isKnown && tenant != s.tenant
+}
