@@ -6,4 +6,6 @@
   The partition added 0.7 s. No gap in the log reached the 1 s after which workers get time to reconnect.
 - **Fix:** None was attempted here. `simulation.md` records the earlier attempts: a longer grace would keep a dead worker for over 2 s.
 - **Cost:** None.
-- **Test:** `TestRepeatedGuardFaultsExpireNoHealthyWorker` is expected to fail, and does at its first seed.
+- **Test:** `TestRepeatedGuardFaultsExpireNoHealthyWorker` is expected to fail. The failing seeds change with the simulated traffic: a later run failed 2 of 9,000, and both were traced.
+  In one, the only guard that the worker reached for most of its lease could not forward to the leader. In the other, all six guards restarted twice in 1 s, and the two that the worker then reached gave it no answer;
+  its heartbeat reached the leader 4 ms after the expiry. In both, the leader had heard nothing for a whole lease, as from a dead worker.
