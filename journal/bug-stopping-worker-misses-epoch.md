@@ -7,4 +7,4 @@
   without accepting jobs, even if the restore has lost the drain. It remembers the drain, because restored guards can grant a lease
   before they raise the epoch.
 - **Test.** `TestStoppingWorkerServesItsResultsInANewEpoch`, `TestStoppingWorkerRestartsAlthoughARestoredLeaseLacksItsDrain`.
-- **Cost.** None known. A worker without `--data-dir` loses its results at a new epoch, as a running one does.
+- **Cost.** None known.

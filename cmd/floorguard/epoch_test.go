@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -79,6 +80,55 @@ func TestStoppingWorkerServesItsResultsInANewEpoch(t *testing.T) {
 	}, waitTimeout, pollInterval)
 	worker.waitForOutput(t, "node stopped")
 	require.NoError(t, worker.wait())
+}
+
+func TestSignalAroundANewEpochLosesNoResult(t *testing.T) {
+	t.Parallel()
+	for signalTime, hasDataDirectory := range map[string]bool{
+		"before the move": false, "at the restart": false, "at the restart, drained": true,
+	} {
+		t.Run(signalTime, func(t *testing.T) {
+			c, key := startDeployedCluster(t)
+			arguments := []string{"--service-time-ms", "2"}
+			if hasDataDirectory {
+				arguments = append(arguments, "--data-dir", t.TempDir())
+			}
+			worker := c.startSecondWorker(arguments...)
+			require.Eventually(t, func() bool {
+				header := http.Header{"Idempotency-Key": {"unfetched"}, "Prefer": {"respond-async"}}
+				return c.sendToOtherModel(key, header) == http.StatusAccepted
+			}, waitTimeout, pollInterval)
+			c.waitForDisk(c.getDataDirectory(2), 1)
+			if hasDataDirectory {
+				c.requireSuccess("worker", "drain", "worker-2", "--wait")
+				c.waitForGateways(key)
+			}
+			if signalTime == "before the move" {
+				require.NoError(t, worker.command.Process.Signal(syscall.SIGTERM))
+				worker.waitForOutput(t, "waiting until every result is fetched")
+			} else {
+				go func() {
+					for t.Context().Err() == nil && !strings.Contains(worker.readOutput(), "node restarting") {
+						time.Sleep(time.Millisecond)
+					}
+					_ = worker.command.Process.Signal(syscall.SIGTERM) // worker.wait shows a failure.
+				}()
+			}
+
+			c.terminateGuards()
+			for number := 1; number <= 3; number++ {
+				c.startGuard(number, "--restored")
+			}
+			c.acknowledgeRestore(key)
+			require.EventuallyWithT(t, func(collect *assert.CollectT) {
+				_, body := sendRequest(collect, http.DefaultClient, http.MethodGet,
+					c.file.FindNode("gateway-2").URL+"/v1/requests/unfetched", key, "")
+				require.Contains(collect, body, `"choices"`)
+			}, waitTimeout, pollInterval)
+			worker.waitForOutput(t, "node stopped")
+			require.NoError(t, worker.wait())
+		})
+	}
 }
 
 func TestDrainingGatewayFailsItsRequestsInANewEpoch(t *testing.T) {

@@ -51,6 +51,8 @@ type nodeEnvironment struct {
 	// Ops is already being served, and stays up until the role's function returns.
 	Ops                  *ops.Server
 	EnableFaultInjection bool
+	// RestartCause is the error of the role's previous call in this process, or nil.
+	RestartCause error
 }
 
 // addNodeFlags adds the shared flags to command and lists it among the node commands.
@@ -100,30 +102,44 @@ func (f *nodeFlags) wrapRun(
 		if f.maxProcs > 0 {
 			runtime.GOMAXPROCS(f.maxProcs)
 		}
-		node.Logger.Info("node starting", "version", getVersion(), "gomaxprocs", runtime.GOMAXPROCS(0))
 
-		group, ctx := errgroup.WithContext(command.Context())
-		opsContext, stopOps := context.WithCancel(context.WithoutCancel(ctx))
-		defer stopOps()
-		if f.opsAddress != "" {
-			group.Go(func() error { return node.Ops.Serve(opsContext, f.opsAddress) })
-		}
-		group.Go(func() error {
-			defer stopOps()
-			return run(ctx, node)
-		})
-		err = group.Wait()
-		if errors.Is(err, transport.ErrNewEpoch) {
-			if isStopping := command.Context().Err() != nil; !isStopping || isRestartRequired(err) {
-				node.Logger.Warn("node restarting", "reason", err)
-				return restartProcess(err, isStopping)
+		ctx := command.Context()
+		err = f.runRole(ctx, node, run)
+		for errors.Is(err, transport.ErrNewEpoch) && (ctx.Err() == nil || isRestartRequired(err)) {
+			node.Logger.Warn("node restarting", "reason", err)
+			if f.role != pki.RoleWorker {
+				return restartProcess(err)
 			}
-		} else if err != nil && (command.Context().Err() == nil || !errors.Is(err, context.Canceled)) {
+			// An exec would lose the results in memory, and a signal during it would be dropped or end the process.
+			node.Ops, node.RestartCause = f.newOpsServer(node.Credentials), err
+			err = f.runRole(ctx, node, run)
+		}
+		if err != nil && !errors.Is(err, transport.ErrNewEpoch) && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {
 			return err
 		}
 		node.Logger.Info("node stopped")
 		return nil
 	}
+}
+
+// runRole serves the operations address until run returns.
+func (f *nodeFlags) runRole(
+	ctx context.Context,
+	node *nodeEnvironment,
+	run func(ctx context.Context, node *nodeEnvironment) error,
+) error {
+	node.Logger.Info("node starting", "version", getVersion(), "gomaxprocs", runtime.GOMAXPROCS(0))
+	group, ctx := errgroup.WithContext(ctx)
+	opsContext, stopOps := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopOps()
+	if f.opsAddress != "" {
+		group.Go(func() error { return node.Ops.Serve(opsContext, f.opsAddress) })
+	}
+	group.Go(func() error {
+		defer stopOps()
+		return run(ctx, node)
+	})
+	return group.Wait()
 }
 
 func (f *nodeFlags) buildEnvironment(logOutput io.Writer) (*nodeEnvironment, error) {
@@ -155,6 +171,16 @@ func (f *nodeFlags) buildEnvironment(logOutput io.Writer) (*nodeEnvironment, err
 	if err := identity.Validate(); err != nil {
 		return nil, err
 	}
+	return &nodeEnvironment{
+		Name:                 identity.Name,
+		Logger:               logger.With("role", f.role, "node", identity.Name),
+		Credentials:          credentials,
+		Ops:                  f.newOpsServer(credentials),
+		EnableFaultInjection: f.enableFaultInjection,
+	}, nil
+}
+
+func (f *nodeFlags) newOpsServer(credentials *pki.Credentials) *ops.Server {
 	server := ops.New()
 	if f.enableProfiling {
 		server.EnableProfiling()
@@ -168,13 +194,7 @@ func (f *nodeFlags) buildEnvironment(logOutput io.Writer) (*nodeEnvironment, err
 		Name: "floorguard_certificate_expiry_timestamp_seconds",
 		Help: "Unix time at which the node certificate expires.",
 	}, func() float64 { return float64(credentials.GetExpiry().Unix()) }))
-	return &nodeEnvironment{
-		Name:                 identity.Name,
-		Logger:               logger.With("role", f.role, "node", identity.Name),
-		Credentials:          credentials,
-		Ops:                  server,
-		EnableFaultInjection: f.enableFaultInjection,
-	}, nil
+	return server
 }
 
 func newLogger(output io.Writer, levelName, format string) (*slog.Logger, error) {

@@ -15,11 +15,6 @@ const discoveredGuardsVariable = "FLOORGUARD_DISCOVERED_GUARDS"
 
 func getDiscoveredGuards() []string { return strings.Fields(os.Getenv(discoveredGuardsVariable)) }
 
-// resumeShutdownVariable is set for the restarted process if the previous one had received SIGINT or SIGTERM.
-const resumeShutdownVariable = "FLOORGUARD_RESUME_SHUTDOWN"
-
-func shouldResumeShutdown() bool { return os.Getenv(resumeShutdownVariable) != "" }
-
 func isRestartRequired(cause error) bool {
 	newEpoch, isNewEpoch := errors.AsType[*transport.NewEpochError](cause)
 	return isNewEpoch && newEpoch.IsRestartRequired
@@ -27,13 +22,10 @@ func isRestartRequired(cause error) bool {
 
 // restartProcess replaces the process with a new one that has the same arguments and process ID, so that no
 // state of an earlier epoch remains and no supervisor is needed. It returns only an error.
-func restartProcess(cause error, isStopping bool) error {
+func restartProcess(cause error) error {
 	executable, err := os.Executable()
 	if newEpoch, hasGuards := errors.AsType[*transport.NewEpochError](cause); hasGuards && err == nil {
 		err = os.Setenv(discoveredGuardsVariable, strings.Join(newEpoch.DiscoveredGuards, " "))
-	}
-	if isStopping && err == nil {
-		err = os.Setenv(resumeShutdownVariable, "1")
 	}
 	if err == nil {
 		err = syscall.Exec(executable, os.Args, os.Environ())

@@ -2,16 +2,15 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"os"
-	"os/signal"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/floorguard/floorguard/internal/net/pki"
+	"github.com/floorguard/floorguard/internal/net/transport"
 	"github.com/floorguard/floorguard/internal/worker"
 	"github.com/floorguard/floorguard/internal/worker/backend"
 	"github.com/floorguard/floorguard/internal/worker/simulator"
@@ -126,9 +125,10 @@ func newWorkerCommand() *cobra.Command {
 		if config.CancelDelay, err = parseCancelDelay(*cancelDelay, config.Backend.URL != ""); err != nil {
 			return err
 		}
-		config.DiscoveredGuards = getDiscoveredGuards()
-		if config.ResumesShutdown = shouldResumeShutdown(); config.ResumesShutdown {
-			signal.Reset(os.Interrupt, syscall.SIGTERM) // The next signal is the second, which terminates the process.
+		if newEpoch, isRestart := errors.AsType[*transport.NewEpochError](node.RestartCause); isRestart {
+			config.DiscoveredGuards = newEpoch.DiscoveredGuards
+			config.Handover, _ = errors.AsType[*worker.Handover](node.RestartCause)
+			config.ResumesShutdown = ctx.Err() != nil && newEpoch.IsRestartRequired
 		}
 		return worker.Run(ctx, config)
 	})

@@ -31,8 +31,10 @@ type Config struct {
 	Guards []string
 	// DiscoveredGuards is transport.NewEpochError.DiscoveredGuards of the previous run, if any.
 	DiscoveredGuards []string
-	// ResumesShutdown is set if a new epoch interrupted the shutdown of a drained worker. Run then accepts no job, and
-	// returns once the saved results are fetched or expired, even if a restore has lost the drain.
+	// Handover is the error of the previous run, if any.
+	Handover *Handover
+	// ResumesShutdown is set if a new epoch interrupted a shutdown that waits for clients. Run then accepts no job, and
+	// returns once the results are fetched or expired, even if a restore has lost the drain.
 	ResumesShutdown bool
 	Limits          core.Limits
 	// Backend is used if its URL is set; otherwise Simulator.

@@ -64,3 +64,52 @@ func TestStoppingWorkerRestartsAlthoughARestoredLeaseLacksItsDrain(t *testing.T)
 	require.ErrorAs(t, <-exited, &newEpoch)
 	require.True(t, newEpoch.IsRestartRequired)
 }
+
+func TestUnfetchedResultOutlivesANewEpochWithoutADataDirectory(t *testing.T) {
+	t.Parallel()
+	guards := startFakeGuards(t, 1)
+	config := newTestConfig(guards.addresses, guards.authority.Issue(pki.RoleWorker, "w"))
+	exited := make(chan error, 1)
+	go func() { exited <- Run(t.Context(), config) }()
+	hosted := guards.waitForWorker("w", protocol.WorkerHealthy)
+	gateway := guards.dialWorker(pki.RoleGateway, hosted.Registration.Address)
+	gateway.Send(protocol.FrameDispatch, workertest.NewDispatch(hosted.Incarnation, 1, `{}`))
+	expected := readResult(t, gateway).Body
+	require.NotEmpty(t, expected)
+
+	guards.lineage.RaiseEpoch(2)
+	err := <-exited
+	require.ErrorIs(t, err, transport.ErrNewEpoch)
+	worker := guards.startWorker(func(restarted *Config) {
+		restarted.Name, restarted.DataDirectory = "restarted", ""
+		require.ErrorAs(t, err, &restarted.Handover)
+	})
+	hosted = guards.waitForWorker("restarted", protocol.WorkerHealthy)
+	gateway = guards.dialWorker(pki.RoleGateway, hosted.Registration.Address)
+	gateway.Send(protocol.FrameRead, &protocol.Read{Handle: 1, Worker: hosted.Incarnation, Ticket: 1})
+	var chunk protocol.Chunk
+	readFrame(t, gateway, protocol.FrameChunk, &chunk)
+	require.Equal(t, string(expected), string(chunk.Data), "the result is lost")
+	gateway.Send(protocol.FrameAcks, &protocol.Acks{Acks: []protocol.Ack{{Ticket: 1, HasRead: true, IsFetched: true}}})
+	worker.terminate()
+	worker.running.Wait() // It needs the Ack, which closing the connection would discard.
+}
+
+func TestDrainOutlivesANewEpochUntilTheFirstLease(t *testing.T) {
+	t.Parallel()
+	guards := startFakeGuards(t, 1)
+	directory, terminate, exited := startDrainedWorker(t, guards)
+	defer terminate()
+	guards.updateState(func() { guards.silent[0] = true })
+	guards.lineage.RaiseEpoch(2)
+	config := newTestConfig(guards.addresses, guards.authority.Issue(pki.RoleWorker, "w"))
+	config.DataDirectory = directory
+	require.ErrorAs(t, <-exited, &config.Handover)
+
+	terminated, cancel := context.WithCancel(t.Context())
+	cancel()
+	go func() { exited <- Run(terminated, config) }()
+	require.Never(t, func() bool { return len(exited) > 0 }, 2*withdrawalTimeout, shutdownPollInterval)
+	guards.lineage.RaiseEpoch(3) // It ends Run.
+	require.ErrorIs(t, <-exited, transport.ErrNewEpoch)
+}

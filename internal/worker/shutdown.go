@@ -7,7 +7,6 @@ import (
 
 	"github.com/floorguard/floorguard/internal/base/wait"
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/net/transport"
 	"github.com/floorguard/floorguard/internal/worker/core"
 )
 
@@ -92,24 +91,6 @@ func (a *agent) isDrainedLocked(host *core.Host) bool {
 
 func isAnyWorkerDrained(host *core.Host) bool {
 	return slices.ContainsFunc(host.GetWorkers(), func(worker *core.Worker) bool { return worker.Lease.IsDrained })
-}
-
-// leaveEpoch saves the unfetched results for the restart.
-// Their bills may have survived, and no new ticket has their IDs.
-func (a *agent) leaveEpoch() error {
-	if a.config.DataDirectory != "" {
-		if err := a.saveResults(); err != nil {
-			a.config.Logger.Error("cannot save the unfetched results", "error", err)
-		}
-	}
-	discovered := a.config.DiscoveredGuards
-	if listed := a.discoveredGuards.Load(); listed != nil {
-		discovered = *listed
-	}
-	return &transport.NewEpochError{
-		DiscoveredGuards:  discovered,
-		IsRestartRequired: a.config.DataDirectory != "" && (a.wasDrained || a.isDrained()),
-	}
 }
 
 // drainJobs reports WorkerStopping and returns once no ticket is open and no more can be expected.

@@ -23,6 +23,7 @@ import (
 const heapBallastBytes = 16 << 20
 
 // Run serves until ctx ends, then withdraws the workers' capacity and finishes their tickets.
+// If the cluster starts a new epoch, it returns a *Handover for the Config of the next call.
 func Run(ctx context.Context, config Config) error {
 	if err := config.validate(); err != nil {
 		return err
@@ -76,6 +77,7 @@ func Run(ctx context.Context, config Config) error {
 			)
 		}
 	}
+	a.applyHandover()
 	if config.ResumesShutdown {
 		a.host.BeginShutdown()
 		a.host.RejectNewJobs()
@@ -110,9 +112,11 @@ func Run(ctx context.Context, config Config) error {
 		a.shutDown(epochContext)
 	case <-epochContext.Done():
 	}
-	if a.endpoint.Lineage.HasEpochEnded() {
-		group.Go(a.leaveEpoch)
-	}
+	hasEpochEnded := a.endpoint.Lineage.HasEpochEnded()
 	stopServing()
-	return group.Wait()
+	err = group.Wait()
+	if hasEpochEnded {
+		return cmp.Or(err, error(a.leaveEpoch()))
+	}
+	return err
 }

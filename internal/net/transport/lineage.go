@@ -17,7 +17,7 @@ var ErrNewEpoch = errors.New("the cluster has started a new epoch")
 type NewEpochError struct {
 	// DiscoveredGuards are the addresses of the current guards that are not in the node's configuration.
 	DiscoveredGuards []string
-	// IsRestartRequired makes even a stopping node start again, because no other process will serve its saved results.
+	// IsRestartRequired makes even a stopping node start again, because no other process will serve its results.
 	IsRestartRequired bool
 }
 

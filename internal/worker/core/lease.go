@@ -66,6 +66,9 @@ func (h *Host) HandleLeases(now protocol.Time, leases []protocol.Lease) {
 			h.renewIncarnation(worker)
 			continue
 		}
+		if lease.State != protocol.LeaseGranted { // The leader may not have looked the worker up.
+			lease.IsDrained = lease.IsDrained || worker.Lease.IsDrained
+		}
 		worker.Lease = lease
 		worker.registered = worker.registered || lease.State == protocol.LeaseGranted
 	}
@@ -75,7 +78,11 @@ func (h *Host) HandleLeases(now protocol.Time, leases []protocol.Lease) {
 func (h *Host) renewIncarnation(worker *Worker) {
 	delete(h.byIncarnation, worker.Incarnation)
 	worker.Incarnation, worker.registered = h.newIncarnation(), false
-	worker.Lease = protocol.Lease{Incarnation: worker.Incarnation, State: protocol.LeasePending}
+	worker.Lease = protocol.Lease{
+		Incarnation: worker.Incarnation,
+		State:       protocol.LeasePending,
+		IsDrained:   worker.Lease.IsDrained,
+	}
 	worker.checks = nil
 	h.byIncarnation[worker.Incarnation], h.heartbeatDue = worker, true
 }

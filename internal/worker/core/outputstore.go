@@ -253,8 +253,11 @@ func (h *Host) ListUnfetchedResults(now protocol.Time) []UnfetchedResult {
 	return results
 }
 
-// RestoreResult adds a result that an earlier process listed. It keeps its expiry.
+// RestoreResult adds a result that an earlier process listed. It keeps its expiry, and replaces one with its key.
 func (h *Host) RestoreResult(saved *UnfetchedResult) {
+	if replaced := h.store.outputs[saved.Key]; replaced != nil {
+		h.store.remove(replaced)
+	}
 	restored := h.store.addCopy(saved.Key, saved.Tenant, &saved.Result)
 	restored.isRestored = true
 	h.store.retain(restored, saved.Result.Expiry)
