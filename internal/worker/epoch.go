@@ -11,8 +11,9 @@ import (
 type Handover struct {
 	newEpoch  transport.NewEpochError
 	isDrained bool
-	// results is empty if they are in Config.DataDirectory, and once the next Run has taken them.
-	results []core.UnfetchedResult
+	// Each list is empty if it is in Config.DataDirectory, and once the next Run has taken it.
+	results        []core.UnfetchedResult
+	fetchedResults []core.FetchedResult
 }
 
 func (h *Handover) Error() string { return h.newEpoch.Error() }
@@ -25,11 +26,17 @@ func (a *agent) leaveEpoch() *Handover {
 	if listed := a.discoveredGuards.Load(); listed != nil {
 		handover.newEpoch.DiscoveredGuards = *listed
 	}
+	a.keepUnfetchedResults(handover)
+	handover.fetchedResults = a.saveFetchedResults()
+	return handover
+}
+
+func (a *agent) keepUnfetchedResults(handover *Handover) {
 	if a.config.DataDirectory != "" {
 		err := a.saveResults()
 		if err == nil {
 			handover.newEpoch.IsRestartRequired = handover.isDrained
-			return handover
+			return
 		}
 		a.config.Logger.Error("cannot save the unfetched results", "error", err)
 	}
@@ -37,7 +44,6 @@ func (a *agent) leaveEpoch() *Handover {
 		handover.results = host.ListUnfetchedResults(now)
 		handover.newEpoch.IsRestartRequired = host.HasUnfetchedResult()
 	})
-	return handover
 }
 
 // applyHandover takes the state of the previous Run, if there was one. The hosted workers must exist.
@@ -52,5 +58,6 @@ func (a *agent) applyHandover() {
 	for index := range handover.results {
 		a.host.RestoreResult(&handover.results[index])
 	}
-	handover.results = nil
+	a.Update(func(now protocol.Time, host *core.Host) { host.RestoreFetchedResults(now, handover.fetchedResults) })
+	handover.results, handover.fetchedResults = nil, nil
 }

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -93,6 +94,40 @@ func TestUnfetchedResultOutlivesANewEpochWithoutADataDirectory(t *testing.T) {
 	gateway.Send(protocol.FrameAcks, &protocol.Acks{Acks: []protocol.Ack{{Ticket: 1, HasRead: true, IsFetched: true}}})
 	worker.terminate()
 	worker.running.Wait() // It needs the Ack, which closing the connection would discard.
+}
+
+func TestFetchedResultOutlivesANewEpoch(t *testing.T) {
+	t.Parallel()
+	for _, directory := range []string{"", t.TempDir()} {
+		guards := startFakeGuards(t, 1)
+		config := newTestConfig(guards.addresses, guards.authority.Issue(pki.RoleWorker, "w"))
+		config.DataDirectory = directory
+		exited := make(chan error, 1)
+		go func() { exited <- Run(t.Context(), config) }()
+		hosted := guards.waitForWorker("w", protocol.WorkerHealthy)
+		gateway := guards.dialWorker(pki.RoleGateway, hosted.Registration.Address)
+		dispatch := workertest.NewDispatch(hosted.Incarnation, 1, `{}`)
+		gateway.Send(protocol.FrameDispatch, dispatch)
+		expected := string(readResult(t, gateway).Body)
+		require.NotEmpty(t, expected)
+		dispatch.Acks = []protocol.Ack{{Ticket: 1, IsFetched: true}}
+		gateway.Send(protocol.FrameDispatch, dispatch)
+		readResult(t, gateway) // The worker has applied the Ack.
+
+		guards.lineage.RaiseEpoch(2)
+		guards.startWorker(func(restarted *Config) {
+			restarted.Name, restarted.DataDirectory = "restarted", directory
+			require.ErrorAs(t, <-exited, &restarted.Handover)
+		})
+		hosted = guards.waitForWorker("restarted", protocol.WorkerHealthy)
+		gateway = guards.dialWorker(pki.RoleGateway, hosted.Registration.Address)
+		gateway.Send(protocol.FrameRead,
+			&protocol.Read{Handle: 1, Worker: hosted.Incarnation, Ticket: 1, Tenant: dispatch.Tenant})
+		var chunk protocol.Chunk
+		readFrame(t, gateway, protocol.FrameChunk, &chunk)
+		require.Equal(t, expected, string(chunk.Data), "DataDirectory %q", directory)
+		require.NoFileExists(t, filepath.Join(directory, fetchedFileName))
+	}
 }
 
 func TestDrainOutlivesANewEpochUntilTheFirstLease(t *testing.T) {

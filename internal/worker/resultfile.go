@@ -20,6 +20,9 @@ import (
 // each core.UnfetchedResult. gob tolerates the fields of another release, and gzip's framing adds a checksum.
 const resultFileName = "unfetched-results"
 
+// fetchedFileName has the same lifetime and format, and holds the cache for retries.
+const fetchedFileName = "fetched-results"
+
 func writeResults(destination io.Writer, results []core.UnfetchedResult) error {
 	buffered := bufio.NewWriter(destination)
 	framed, err := gzip.NewWriterLevel(buffered, gzip.NoCompression)
@@ -59,29 +62,64 @@ func readResults(source io.Reader) (results []core.UnfetchedResult, err error) {
 	return results, nil
 }
 
-func (a *agent) getResultPath() string { return filepath.Join(a.config.DataDirectory, resultFileName) }
-
-func (a *agent) removeSavedResults() error {
-	if err := os.Remove(a.getResultPath()); !errors.Is(err, fs.ErrNotExist) {
+func (a *agent) removeResultFile(name string) error {
+	if err := os.Remove(filepath.Join(a.config.DataDirectory, name)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
 }
 
-// saveResults writes the unfetched results to the data directory, if there are any.
-func (a *agent) saveResults() error {
-	var results []core.UnfetchedResult
-	a.Update(func(now protocol.Time, host *core.Host) { results = host.ListUnfetchedResults(now) })
+// writeResultFile writes results to the data directory, if there are any.
+func (a *agent) writeResultFile(name, logMessage string, results []core.UnfetchedResult) error {
 	if len(results) == 0 {
 		return nil
 	}
-	path := a.getResultPath()
-	a.config.Logger.Info("saving unfetched results", "path", path, "count", len(results))
+	path := filepath.Join(a.config.DataDirectory, name)
+	a.config.Logger.Info(logMessage, "path", path, "count", len(results))
 	return atomicfile.WriteFunc(path, 0o600, func(file io.Writer) error { return writeResults(file, results) })
 }
 
+// readResultFile returns no results and no error if the file is missing or damaged.
+func (a *agent) readResultFile(name string) ([]core.UnfetchedResult, error) {
+	path := filepath.Join(a.config.DataDirectory, name)
+	file, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("--data-dir: %w", err)
+	}
+	defer func() { _ = file.Close() }()
+	results, err := readResults(file)
+	if _, isIOError := errors.AsType[*fs.PathError](err); isIOError { // The file may be intact.
+		return nil, fmt.Errorf("--data-dir: %w", err)
+	} else if err != nil {
+		a.config.Logger.Error("the saved results are damaged, and are dropped", "path", path, "error", err)
+	}
+	return results, nil
+}
+
+// saveResults writes the unfetched results to the data directory.
+func (a *agent) saveResults() error {
+	var results []core.UnfetchedResult
+	a.Update(func(now protocol.Time, host *core.Host) { results = host.ListUnfetchedResults(now) })
+	return a.writeResultFile(resultFileName, "saving unfetched results", results)
+}
+
+// saveFetchedResults writes the cache to the data directory, and returns the results if it cannot.
+func (a *agent) saveFetchedResults() (unsaved []core.FetchedResult) {
+	a.Update(func(now protocol.Time, host *core.Host) { unsaved = host.ListFetchedResults(now) })
+	if a.config.DataDirectory == "" {
+		return unsaved
+	}
+	if err := a.writeResultFile(fetchedFileName, "saving fetched results", unsaved); err != nil {
+		a.config.Logger.Error("cannot save the fetched results", "error", err)
+		return unsaved
+	}
+	return nil
+}
+
 // loadResults takes over the results that the previous process saved. It removes the
-// file, so that no response stays on disk past its retention.
+// files, so that no response stays on disk past its retention.
 func (a *agent) loadResults() error {
 	if a.config.DataDirectory == "" {
 		return nil
@@ -89,24 +127,22 @@ func (a *agent) loadResults() error {
 	if err := os.MkdirAll(a.config.DataDirectory, 0o700); err != nil {
 		return fmt.Errorf("--data-dir: %w", err)
 	}
-	path := a.getResultPath()
-	file, err := os.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return fmt.Errorf("--data-dir: %w", err)
+	unfetched, err := a.readResultFile(resultFileName)
+	if err != nil {
+		return err
 	}
-	defer func() { _ = file.Close() }()
-	results, err := readResults(file)
-	if _, isIOError := errors.AsType[*fs.PathError](err); isIOError { // The file may be intact.
-		return fmt.Errorf("--data-dir: %w", err)
-	} else if err != nil {
-		a.config.Logger.Error("the saved results are damaged, and are dropped", "path", path, "error", err)
+	fetched, err := a.readResultFile(fetchedFileName)
+	if err != nil {
+		return err
 	}
-	a.Update(func(_ protocol.Time, host *core.Host) {
-		for index := range results {
-			host.RestoreResult(&results[index])
+	a.Update(func(now protocol.Time, host *core.Host) {
+		for index := range unfetched {
+			host.RestoreResult(&unfetched[index])
 		}
+		host.RestoreFetchedResults(now, fetched)
 	})
-	return a.removeSavedResults()
+	if err := a.removeResultFile(fetchedFileName); err != nil { // A failed start must leave the unfetched results.
+		return err
+	}
+	return a.removeResultFile(resultFileName)
 }

@@ -118,5 +118,6 @@ func Run(ctx context.Context, config Config) error {
 	if hasEpochEnded {
 		return cmp.Or(err, error(a.leaveEpoch()))
 	}
+	a.saveFetchedResults()
 	return err
 }

@@ -85,6 +85,37 @@ func TestDrainedWorkerWaitsForGatewaysThatHaveNotDialedIt(t *testing.T) {
 	require.EqualValues(t, 1, lookup.get("response.data.#").Int(), lookup)
 }
 
+// The gateway has written each response, but a proxy or the network may have lost it.
+func TestRetryGetsAFetchedResultAfterAGracefulRestart(t *testing.T) {
+	c := startCluster(t, 1, 5)
+	client, err := admin.NewClientFromFile(c.GetFile())
+	require.NoError(t, err)
+	defer client.Close()
+	requests := []call{
+		newEmbeddings(assured, "small", 1), newEmbeddings(bestEffort, "large", 100), newStream(first, "stream", 16),
+	}
+	var originals []reply
+	for _, request := range requests {
+		original := c.send(request, nil)
+		require.Equal(t, http.StatusOK, original.status, original)
+		originals = append(originals, original)
+	}
+	for _, isDrained := range []bool{false, true} {
+		require.NoError(t, client.SetWorkerDrained(t.Context(), worker, isDrained, true))
+		require.NoError(t, c.StopNode(worker, waitTimeout))
+		require.NoError(t, c.RestartNode(worker))
+		for index, request := range requests {
+			var retry reply
+			require.Eventually(t, func() bool {
+				retry = c.send(request, nil)
+				return retry.get("error.code").Str != "result_unavailable"
+			}, waitTimeout, 20*time.Millisecond)
+			require.Equal(t, http.StatusOK, retry.status, retry)
+			require.Equal(t, string(originals[index].body), string(retry.body), request.key)
+		}
+	}
+}
+
 func TestUndrainedWorkerThatNeverReturnsServesItsResults(t *testing.T) {
 	knownbug.ExpectFailure(t, "result_unavailable", func(t *testing.T) {
 		c := startCluster(t, 1, 5)

@@ -263,6 +263,25 @@ func (h *Host) RestoreResult(saved *UnfetchedResult) {
 	h.store.retain(restored, saved.Result.Expiry)
 }
 
+// FetchedResult is an entry of the cache. A gateway has written it, but its client may not have received it.
+type FetchedResult = UnfetchedResult
+
+// ListFetchedResults returns copies that stay valid, in the order for RestoreFetchedResults.
+func (h *Host) ListFetchedResults(now protocol.Time) (results []FetchedResult) {
+	h.store.cache.VisitResults(now, func(key resultcache.Key, result resultcache.Result) {
+		result.Output = slices.Clone(result.Output)
+		results = append(results, FetchedResult{Key: key, Tenant: result.Tenant, Result: result})
+	})
+	return results
+}
+
+// RestoreFetchedResults adds the results that an earlier process listed to the cache. They keep their expiries.
+func (h *Host) RestoreFetchedResults(now protocol.Time, results []FetchedResult) {
+	for index := range results {
+		h.store.cache.Put(now, results[index].Key, &results[index].Result)
+	}
+}
+
 // ListFullTenants returns the tenants that have no room for a best-effort job, in ascending order.
 func (h *Host) ListFullTenants() (tenants []protocol.TenantID) {
 	for tenant := range h.store.tenantBytes {

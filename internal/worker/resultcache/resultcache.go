@@ -191,14 +191,32 @@ func (c *Cache) Get(now protocol.Time, tenant protocol.TenantID, key Key) (resul
 		}
 		for _, entry := range slices.Backward(candidate.index) {
 			if entry.key == key && entry.expiry > now {
-				result = Result{Blocks: candidate.blocks, Expiry: entry.expiry, Tenant: tenant}
-				c.coder = codec.NewDecoder(candidate.data[entry.offset:][:entry.length])
-				c.codeResult(&result)
-				return result, true
+				return c.decodeResult(tenant, candidate, entry), true
 			}
 		}
 	}
 	return result, false
+}
+
+func (c *Cache) decodeResult(tenant protocol.TenantID, source *segment, entry indexEntry) Result {
+	result := Result{Blocks: source.blocks, Expiry: entry.expiry, Tenant: tenant}
+	c.coder = codec.NewDecoder(source.data[entry.offset:][:entry.length])
+	c.codeResult(&result)
+	return result
+}
+
+// VisitResults passes each unexpired result to visit, a tenant's oldest first. Its Output is valid until the next Put.
+func (c *Cache) VisitResults(now protocol.Time, visit func(Key, Result)) {
+	for _, owner := range c.partitions {
+		for position := range owner.segments {
+			source := &owner.segments[position]
+			for _, entry := range source.index {
+				if entry.expiry > now {
+					visit(entry.key, c.decodeResult(owner.tenant, source, entry))
+				}
+			}
+		}
+	}
 }
 
 // Evict frees the segments that have expired or exceed the byte limit.
