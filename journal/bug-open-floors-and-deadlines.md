@@ -7,7 +7,6 @@
 |---|---|---|
 | `TestMovedTenantOutlivesItsFormerShard` | Request IDs stay on the former shard, which must vouch that a new one is unused | Yes |
 | `TestGatewayThatCannotReceiveUsesNoFloor` | The guard cannot know that its answer was lost (`floors-at-the-gateway.md`) | Yes: 380 of 400 |
-| `TestInFloorRequestRunsBesideItsTenantsUnfetchedResults` | Memory is bounded, and a billed result must not be dropped | Yes |
 | `TestRepeatedLeaderPausesDelayNoRequest` | The failure timeout adapts to pauses (`leader-failure.md`) | Its scenario did |
 | `TestOverloadedShardKeepsItsFloors`, `TestStarvedGatewayKeepsItsFloors` | One thread does the work, and it has too little time (`peak-runs.md`, `packet-loss.md`) | Yes |
 | `TestFullAcceptQueueDelaysNoOtherRequest` | The kernel gives no arrival time for a connection that it dropped (`overload.md`) | Yes |

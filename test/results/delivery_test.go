@@ -175,6 +175,10 @@ func TestTenantWithoutRoomIsRefusedBeforeAdmission(t *testing.T) {
 	require.Eventually(t, func() bool { return c.send(newEmbeddings(bestEffort, "", 1), nil).status == http.StatusOK },
 		10*time.Second, 100*time.Millisecond)
 
+	unread, err := c.open(t.Context(), newEmbeddings(assured, "unread", 1000)) // It exceeds the socket buffers.
+	require.NoError(t, err)
+	defer func() { _ = unread.Body.Close() }()
+	require.Equal(t, http.StatusOK, unread.StatusCode)
 	for index := 0; index < 20 && refusal.get("error.code").Str != "result_storage_full"; index++ {
 		c.submitAsync(newEmbeddings(assured, fmt.Sprint(index), 100))
 		refusal = c.send(newEmbeddings(assured, "", 1), nil)

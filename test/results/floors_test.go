@@ -13,13 +13,26 @@ import (
 )
 
 func TestInFloorRequestRunsBesideItsTenantsUnfetchedResults(t *testing.T) {
+	c := startCluster(t, 1, 5, "--max-unfetched-bytes=16000000")
+	for index := range 20 {
+		c.submitAsync(newEmbeddings(assured, fmt.Sprint(index), 100))
+		for _, request := range []call{
+			newEmbeddings(assured, "", 1), newEmbeddings(assured, fmt.Sprint("keyed-", index), 1), newStream(second, "", 16),
+		} {
+			response := c.send(request, nil)
+			require.Equal(t, http.StatusOK, response.status, response)
+		}
+	}
+}
+
+func TestAsyncInFloorRequestRunsBesideItsTenantsUnfetchedResults(t *testing.T) {
 	knownbug.ExpectFailure(t, "result_storage_full", func(t *testing.T) {
 		c := startCluster(t, 1, 5, "--max-unfetched-bytes=16000000")
 		for index := range 20 {
 			c.submitAsync(newEmbeddings(assured, fmt.Sprint(index), 100))
-			response := c.send(newEmbeddings(assured, "", 1), nil)
-			require.Equal(t, http.StatusOK, response.status, response)
 		}
+		lookup := c.send(newLookup(first, assured, "19"), nil)
+		require.True(t, lookup.get("response").Exists(), lookup.String())
 	})
 }
 

@@ -203,6 +203,7 @@ func (w *WorkerClient) sendDispatch(request *Request, body []byte) {
 		Endpoint:   request.Endpoint,
 		Stream:     request.Attempt.Stream,
 		IsKeyless:  request.Attempt.GeneratedID && !request.Async,
+		IsAwaited:  !request.Async && !request.abandoned,
 		Size:       request.Attempt.Size,
 		Trace:      request.Trace,
 		Body:       body,

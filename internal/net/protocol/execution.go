@@ -152,6 +152,8 @@ type Dispatch struct {
 	IsGatewaySlow bool
 	// IsKeyless says that the client has no Idempotency-Key and waits for the output, so it is gone with this gateway.
 	IsKeyless bool
+	// IsAwaited says that the client waits on its connection for the output.
+	IsAwaited bool
 	Size      RequestSize
 	Trace     TraceContext
 	Body      []byte
@@ -169,7 +171,7 @@ func (d *Dispatch) Code(c *codec.Coder) {
 	d.Assignment.Code(c)
 	codec.Uint(c, &d.Endpoint)
 	hasTrace := d.Trace.Parent != ""
-	codec.Flags(c, &d.Stream, &hasTrace, &d.ReportsOutcome, &d.IsKeyless, &d.IsGatewaySlow)
+	codec.Flags(c, &d.Stream, &hasTrace, &d.ReportsOutcome, &d.IsKeyless, &d.IsGatewaySlow, &d.IsAwaited)
 	d.Size.Code(c)
 	if hasTrace {
 		codec.String(c, &d.Trace.Parent)

@@ -143,6 +143,27 @@ func TestUnfetchedResultsCostOnlyTheirTenant(t *testing.T) {
 	require.Empty(t, f.readOutput(1))
 }
 
+func TestAwaitedAssuredJobsHaveBoundedRoomOfTheirOwn(t *testing.T) {
+	limits := core.NewDefaultLimits()
+	limits.MaxUnfetchedBytes = 16 << 20
+	f, body, id := newFixture(limits, 1, 0), make([]byte, 100<<10), uint64(0)
+	countAccepted := func(options ...option) (count int) {
+		for id++; id < 1000 && f.runJob(id, body, options...).Outcome.Cause == protocol.CodeNone; id++ {
+			count++
+		}
+		return count
+	}
+	awaited := func(d *protocol.Dispatch) { d.IsAwaited = true }
+	for range 2 {
+		require.Equal(t, 82, countAccepted())
+		require.Zero(t, countAccepted(awaited, withPriority(protocol.PriorityBestEffort)))
+		require.Equal(t, 3, countAccepted(awaited))
+		f.acknowledgeFetch(id - 1)
+		require.Equal(t, 1, countAccepted(awaited))
+		f.advanceTime(limits.ResultRetention)
+	}
+}
+
 func TestResultStaysUntilItsLastReaderEnds(t *testing.T) {
 	limits := core.NewDefaultLimits()
 	limits.ResultCacheBytes = 0

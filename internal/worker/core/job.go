@@ -47,6 +47,7 @@ type Job struct {
 	phase          phase
 	reportsOutcome bool
 	isKeyless      bool
+	isAwaited      bool // see isAwaitedAssured
 	previous, next *Job // in the worker's list for this phase and priority
 	timer          timerheap.Timer[Job]
 	arrival, start protocol.Time
@@ -122,6 +123,7 @@ func (h *Host) newJob(now protocol.Time, worker *Worker, dispatch *protocol.Disp
 	job.Stream = dispatch.Stream
 	job.reportsOutcome = dispatch.ReportsOutcome && (dispatch.IsGatewaySlow || h.openJobs >= h.limits.MinReportingJobs)
 	job.isKeyless = dispatch.IsKeyless
+	job.isAwaited = isAwaitedAssured(dispatch)
 	job.Size = dispatch.Size
 	job.SlotCount = worker.getSlotCount(dispatch)
 	job.Trace = dispatch.Trace

@@ -33,7 +33,7 @@ func (h *Host) HandleDispatch(now protocol.Time, session *Session, dispatch *pro
 	}
 	entry, mayStart := check.Claim(assignment.ID)
 	switch {
-	case mayStart && isRunnable(dispatch) && !h.store.hasRoom(dispatch.Tenant, assignment.Priority):
+	case mayStart && isRunnable(dispatch) && !h.store.hasRoomForJob(dispatch):
 		refused := h.newJob(now, worker, dispatch)
 		h.attachJob(target, refused)
 		h.refuseJob(refused)

@@ -150,6 +150,7 @@ func (h *Host) retainOutput(now protocol.Time, job *Job, body []byte) *output {
 	}
 	finished.Assignment = job.Assignment.ID
 	finished.Outcome = job.outcome
+	finished.isAwaited = job.isAwaited
 	finished.Expiry = now.Add(h.limits.ResultRetention)
 	deadline := finished.Expiry
 	if finished.Stream || len(body) > maxPushBytes { // A gateway may have to read it, even with a short retention.

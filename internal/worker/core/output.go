@@ -26,6 +26,8 @@ type output struct {
 	isFetched bool
 	// isRestored says that an earlier process may have had readers, which continue without a first Read.
 	isRestored bool
+	// isAwaited says that the output also counts in outputStore.awaitedBytes.
+	isAwaited bool
 }
 
 // reader is a client request that is between its first Read and its Ack.

@@ -23,6 +23,8 @@ const (
 	// A tenant below these fractions of Limits.MaxUnfetchedBytes has room, whatever the other tenants use.
 	assuredMinimumDivisor    = 32
 	bestEffortMinimumDivisor = 1024
+	// awaitedMinimumDivisor sets the fraction that each tenant has in addition for the jobs of isAwaitedAssured.
+	awaitedMinimumDivisor = 64
 	// bestEffortLimitDivisor sets the fraction of Limits.MaxUnfetchedBytes that best-effort jobs may fill.
 	bestEffortLimitDivisor = 2
 	maxPrefetchedOutputs   = 16
@@ -41,7 +43,9 @@ type outputStore struct {
 	// usedBytes is the sum of tenantBytes, which count the outputs whose jobs have ended.
 	usedBytes   int
 	tenantBytes map[protocol.TenantID]int
-	free        []*output
+	// awaitedBytes is the part of tenantBytes that the jobs of isAwaitedAssured produced.
+	awaitedBytes map[protocol.TenantID]int
+	free         []*output
 	// cached holds the last result of find that came from the cache.
 	cached output
 }
@@ -53,6 +57,7 @@ func newOutputStore(limits Limits) outputStore {
 		outputs:            map[resultcache.Key]*output{},
 		cache:              resultcache.New(limits.ResultCacheBytes),
 		tenantBytes:        map[protocol.TenantID]int{},
+		awaitedBytes:       map[protocol.TenantID]int{},
 	}
 }
 
@@ -65,6 +70,18 @@ func (s *outputStore) hasRoom(tenant protocol.TenantID, priority protocol.Priori
 	}
 	allowedBytes := max(minimum, limit-s.usedBytes)
 	return s.usedBytes <= allowedBytes || s.tenantBytes[tenant] <= allowedBytes
+}
+
+// isAwaitedAssured reports whether the job is in its tenant's floor, and its client will fetch the output at once.
+func isAwaitedAssured(dispatch *protocol.Dispatch) bool {
+	return dispatch.IsAwaited && dispatch.Assignment.Priority != protocol.PriorityBestEffort
+}
+
+// hasRoomForJob is hasRoom, except that a job of isAwaitedAssured is refused only if the results of such jobs
+// accumulate too.
+func (s *outputStore) hasRoomForJob(dispatch *protocol.Dispatch) bool {
+	return s.hasRoom(dispatch.Tenant, dispatch.Assignment.Priority) ||
+		isAwaitedAssured(dispatch) && s.awaitedBytes[dispatch.Tenant] <= s.maxBytes/awaitedMinimumDivisor
 }
 
 // add returns a new, empty output.
@@ -85,18 +102,21 @@ func (s *outputStore) add(key resultcache.Key, tenant protocol.TenantID) *output
 // retain charges a finished output to its tenant, and keeps it until deadline or until it is fetched.
 func (s *outputStore) retain(finished *output, deadline protocol.Time) {
 	finished.job = nil
-	s.charge(finished.Tenant, finished.getLength()+outputOverheadBytes)
+	s.charge(finished, finished.getLength()+outputOverheadBytes)
 	s.expiries.Schedule(&finished.timer, deadline)
 }
 
-func (s *outputStore) charge(tenant protocol.TenantID, byteCount int) {
+func (s *outputStore) charge(finished *output, byteCount int) {
 	s.usedBytes += byteCount
-	s.tenantBytes[tenant] += byteCount
+	s.tenantBytes[finished.Tenant] += byteCount
+	if finished.isAwaited {
+		s.awaitedBytes[finished.Tenant] += byteCount
+	}
 }
 
 func (s *outputStore) remove(removed *output) {
 	if removed.job == nil {
-		s.charge(removed.Tenant, -removed.getLength()-outputOverheadBytes)
+		s.charge(removed, -removed.getLength()-outputOverheadBytes)
 		s.expiries.Cancel(&removed.timer)
 	}
 	if s.outputs[removed.key] == removed {
