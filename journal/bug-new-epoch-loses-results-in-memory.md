@@ -6,5 +6,6 @@
 - **Cause:** The worker replaced its process for the new epoch, and only that directory carried results across. The new process also did not know its drain before its first lease,
   and a lease that was not granted cleared the drain.
 - **Fix:** A worker starts again within its process, and hands the results and the drain to the next run. Only a granted lease ends a drain.
+  The first version then waited at SIGTERM for results that had been fetched, because the new epoch discarded the gateways' waiting Acks. A gateway now sends them when it loses its last guard.
 - **Cost:** A worker whose executable was replaced keeps running the old one after a restore.
-- **Test:** `TestUnfetchedResultOutlivesANewEpochWithoutADataDirectory`, `TestDrainOutlivesANewEpochUntilTheFirstLease`, `TestOnlyAGrantedLeaseEndsADrain`, and on real processes `TestSignalAroundANewEpochLosesNoResult`.
+- **Test:** `TestUnfetchedResultOutlivesANewEpochWithoutADataDirectory`, `TestDrainOutlivesANewEpochUntilTheFirstLease`, `TestOnlyAGrantedLeaseEndsADrain`, `TestWaitingAcksAreSentWhenTheLastGuardDisconnects`, and on real processes `TestSignalAroundANewEpochLosesNoResult`.

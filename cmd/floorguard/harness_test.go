@@ -78,6 +78,8 @@ func startCommand(t *testing.T, command *exec.Cmd) *backgroundProcess {
 	require.NoError(t, logFile.Close())
 	go func() { _ = process.wait() }()
 	t.Cleanup(func() {
+		// A worker without --data-dir waits for the results that the test has not fetched.
+		defer time.AfterFunc(waitTimeout, func() { _ = command.Process.Kill() }).Stop()
 		_ = process.terminate() // The test may have stopped it.
 		if t.Failed() {
 			t.Logf("output of %v:\n%s", command.Args[1:], process.readOutput())

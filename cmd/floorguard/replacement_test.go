@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -231,6 +232,8 @@ func TestRunningNodesKeepDiscoveredGuardsThroughRestores(t *testing.T) {
 		c.requireSuccess("restore", "acknowledge")
 		waitUntilServing()
 	}
+	require.NoError(t, c.processes["worker-1"].command.Process.Signal(syscall.SIGTERM))
+	c.processes["worker-1"].waitForOutput(t, "node stopped") // The results of the earlier epochs were fetched.
 }
 
 func TestUnfinishedAdditionDoesNotLimitTheGroupsOfAnother(t *testing.T) {

@@ -35,6 +35,8 @@ func (q *ackQueue) take() []protocol.Ack {
 	return acks
 }
 
+func (m *Machine) flushAcks() { m.Workers.links.flushAllAcks() }
+
 // HandleAckRequest answers a worker that needs the waiting Acks now.
 func (w *WorkerClient) HandleAckRequest(now time.Duration, link *Link, request *protocol.AckRequest) {
 	w.recordFrame(now, link)

@@ -256,7 +256,7 @@ func (m *Machine) Stop(now time.Duration) {
 			m.releaseAndFail(s.first)
 		}
 	}
-	m.Workers.links.flushAllAcks()
+	m.flushAcks()
 }
 
 // IsStopped reports whether every shard has acknowledged the final Counts.

@@ -47,6 +47,7 @@ type sessionOwner interface {
 	openSession(s *session, route *Guard)
 	scheduleBatch(s *session)
 	scheduleSendableItems()
+	flushAcks()
 	adoptCatalog(next *catalog.Catalog)
 }
 
@@ -119,6 +120,9 @@ func (g *GuardClient) HandleGuardDisconnect(now time.Duration, guard *Guard) {
 
 func (g *GuardClient) markDisconnected(guard *Guard) {
 	guard.connected, guard.answeredPing = false, 0
+	if !slices.ContainsFunc(g.routes.guards, func(other *Guard) bool { return other.connected }) {
+		g.machine.flushAcks() // A new epoch may follow, which closes the links while the workers keep their results.
+	}
 	if g.follower.source == guard {
 		g.subscribe()
 	}

@@ -144,6 +144,17 @@ func TestSmallResultIsAcknowledgedByTheNextDispatch(t *testing.T) {
 	require.Empty(t, h.reads)
 }
 
+func TestWaitingAcksAreSentWhenTheLastGuardDisconnects(t *testing.T) {
+	h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
+	h.sendResult(h.startRunning(request), protocol.Result{Body: []byte("answer")})
+	h.update(request, completedOnWorker1)
+	for _, guard := range h.guards {
+		require.Empty(t, h.acks)
+		h.Guards.HandleGuardDisconnect(h.time, guard)
+	}
+	require.Equal(t, []protocol.Ack{{Ticket: 50, IsFetched: true}}, h.acks)
+}
+
 func TestResultThatNoClientReceivedIsNotAcknowledged(t *testing.T) {
 	for _, isAsync := range []bool{false, true} {
 		h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
