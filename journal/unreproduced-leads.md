@@ -28,6 +28,5 @@ restore loses those. The restore procedure has the operator repeat drains while 
 
 These were seen once by a tester (a model), or come from reading the code.
 
-- Four HTTP/2 cancellations were billed without content, on saturated cores.
 - A change of the workers' mix changes the shares, and may demote streams until they fit again.
 - llama.cpp ends a chat stream with an error once its output is invalid UTF-8, which a `logit_bias` can cause. Output before that would be delivered and, as the billing rule says of a failure, not billed.

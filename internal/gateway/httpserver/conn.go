@@ -105,6 +105,8 @@ type Conn struct {
 	// writeTracker is that of the open exchange, or nil. The responses of unflushedTrackers end in output.
 	writeTracker      *WriteTracker
 	unflushedTrackers []*WriteTracker
+	// unflushedMarks are those of the HTTP/2 streams whose first marked DATA frame is in output.
+	unflushedMarks []*outputMark
 }
 
 func newConn(server *Server, raw net.Conn) (*Conn, error) {

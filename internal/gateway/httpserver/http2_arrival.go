@@ -22,6 +22,9 @@ type arrivalClock struct {
 	mayBeLate bool
 	// lastArrival is not before the arrival of the last byte that was read.
 	lastArrival time.Time
+	order       inputOrder
+	// isStopped says that no frame follows, and that reads may wait.
+	isStopped bool
 }
 
 // startArrivalClock makes the kernel record the time of each packet.
@@ -42,7 +45,7 @@ func (s *socket) controlDescriptor(use func(descriptor int)) {
 // Read keeps the arrival clock of an HTTP/2 connection.
 func (s *socket) Read(buffer []byte) (int, error) {
 	clock := s.arrivals
-	if clock == nil {
+	if clock == nil || clock.isStopped {
 		return s.readInput(buffer)
 	}
 	var age time.Duration
@@ -54,7 +57,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 			buffer = buffer[:count]
 		}
 	}
-	count, err := s.readInput(buffer)
+	count, err := s.readToBoundary(buffer)
 	if count > 0 {
 		clock.lastArrival = time.Now().Add(-age)
 	}

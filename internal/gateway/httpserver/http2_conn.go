@@ -148,6 +148,7 @@ func (b frameBuffers) Write(frame []byte) (int, error) {
 
 // finishConnection closes a connection whose input has ended or is invalid.
 func (h *http2Conn) finishConnection() {
+	h.socket.arrivals.isStopped = true
 	h.socket.waitForReset(h.socket.getWrittenBytes()) // Any of the output may be a stream's first.
 	h.mutex.Lock()
 	h.setBackloggedLocked(false)

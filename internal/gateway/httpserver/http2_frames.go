@@ -193,7 +193,7 @@ func (h *http2Conn) handleFrameLocked(frame http2.Frame) error {
 		if h.isIdleLocked(frame.StreamID) {
 			return http2.ConnectionError(http2.ErrCodeProtocol)
 		} else if s := h.streams[frame.StreamID]; s != nil {
-			s.mark.recordReset(h.socket.arrivals.lastArrival, h.backlogCount != nil)
+			s.mark.recordReset(h.socket.arrivals, h.backlogCount != nil)
 			s.abortLocked()
 		}
 	case *http2.PingFrame:

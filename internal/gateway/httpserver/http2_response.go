@@ -198,7 +198,7 @@ func (s *stream) writeFrameLocked(data []byte) []byte {
 	s.sendWindow -= int64(length)
 	h.sendWindow -= int64(length)
 	h.controlCredits += controlCreditsPerUse
-	s.mark.recordDataFrame()
+	s.recordDataFrameLocked()
 	s.recordProgressLocked(int64(length))
 	isLast := s.isOutputEnded && length == len(data)
 	var flags http2.Flags

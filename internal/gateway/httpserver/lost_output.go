@@ -100,26 +100,46 @@ func (s *stream) MarkOutput() {
 type outputMark struct {
 	isSet  bool
 	offset int64 // in the socket's output
-	// framedAt is when the first DATA frame after the mark was buffered, in Unix nanoseconds, or 0.
-	framedAt int64
+	// isFramed says that the first DATA frame after the mark was buffered.
+	isFramed bool
+	// writtenAt is when that frame was written, in Unix nanoseconds, or 0. inputEnd is socket.markInput's result then.
+	writtenAt, inputEnd int64
 	// followsReset says that the client's RST_STREAM had reached the kernel by then.
 	followsReset bool
 }
 
-func (m *outputMark) recordDataFrame() {
-	if m.isSet && m.framedAt == 0 {
-		m.framedAt = time.Now().UnixNano()
+func (s *stream) recordDataFrameLocked() {
+	if s.mark.isSet && !s.mark.isFramed {
+		s.mark.isFramed = true
+		s.conn.unflushedMarks = append(s.conn.unflushedMarks, &s.mark)
 	}
 }
 
-// recordReset takes the arrival of an RST_STREAM, and whether it waited behind its connection's other frames.
-func (m *outputMark) recordReset(arrival time.Time, isBacklogged bool) {
-	isDelayedByClient := isBacklogged && time.Since(time.Unix(0, m.framedAt)) > maxBackloggedResetDelay
-	m.followsReset = arrival.UnixNano() < m.framedAt && !isDelayedByClient
+// updateMarksLocked precedes a write of the buffered output.
+func (c *Conn) updateMarksLocked() {
+	if len(c.unflushedMarks) == 0 {
+		return
+	}
+	now, inputEnd := time.Now().UnixNano(), c.socket.markInput()
+	for _, mark := range c.unflushedMarks {
+		if mark.isFramed { // Otherwise MarkOutput has replaced it.
+			mark.writtenAt, mark.inputEnd = now, inputEnd
+		}
+	}
+	clear(c.unflushedMarks)
+	c.unflushedMarks = c.unflushedMarks[:0]
+}
+
+// recordReset takes the clock after the read of an RST_STREAM, and whether that waited behind its connection's
+// other frames.
+func (m *outputMark) recordReset(clock *arrivalClock, isBacklogged bool) {
+	precedesWrite := clock.order.readBytes <= m.inputEnd || clock.lastArrival.UnixNano() < m.writtenAt
+	isDelayedByClient := isBacklogged && time.Since(time.Unix(0, m.writtenAt)) > maxBackloggedResetDelay
+	m.followsReset = m.writtenAt == 0 || precedesWrite && !isDelayedByClient
 }
 
 func (s *stream) IsMarkedOutputLost() bool {
 	s.conn.mutex.Lock()
 	defer s.conn.mutex.Unlock()
-	return s.mark.framedAt == 0 || s.mark.followsReset || s.conn.socket.isLostFrom(s.mark.offset)
+	return !s.mark.isFramed || s.mark.followsReset || s.conn.socket.isLostFrom(s.mark.offset)
 }

@@ -10,6 +10,14 @@ func (s *socket) getUnacknowledgedBytes() (byteCount int) {
 	return byteCount
 }
 
+// getUnreadBytes returns the size of the input that waits in the kernel.
+func (s *socket) getUnreadBytes() (byteCount int) {
+	s.controlDescriptor(func(descriptor int) {
+		byteCount, _ = unix.IoctlGetInt(descriptor, unix.SIOCINQ) // It is 0 after an error.
+	})
+	return byteCount
+}
+
 // isDisconnected reports whether the kernel has ended the connection, as after a reset, and so sends no more output.
 func (s *socket) isDisconnected() (isDisconnected bool) {
 	s.controlDescriptor(func(descriptor int) {

@@ -115,6 +115,7 @@ func (c *Conn) flushLocked() {
 		return
 	}
 	c.output = nil
+	c.updateMarksLocked()
 	_, err := c.stream.Write(*output)
 	c.updateTrackersLocked(err)
 	if err != nil ||
