@@ -114,10 +114,7 @@ func newGatewayCommand() *cobra.Command {
 		if !found {
 			return fmt.Errorf("invalid --routing %q: expected auto, direct or relay", *routing)
 		}
-		var listenConfig net.ListenConfig
-		// Multipath TCP adds CPU time to every handshake, and TCP_INFO then describes only one subflow.
-		listenConfig.SetMultipathTCP(false)
-		if config.Listener, err = listenConfig.Listen(ctx, "tcp", *address); err != nil {
+		if config.Address, err = net.ResolveTCPAddr("tcp", *address); err != nil {
 			return fmt.Errorf("--listen: %w", err)
 		}
 		config.Credentials = environment.Credentials

@@ -16,8 +16,7 @@ const shutdownReportTimeout = 2 * time.Second
 // final counts, which no guard would accept. It returns a *transport.NewEpochError.
 func (g *gateway) leaveEpoch(ctx context.Context) error {
 	g.reportRestore(ctx)
-	g.server.Drain()
-	_ = g.config.Listener.Close()
+	g.stopAccepting()
 	g.machine.Stop(g.lock())
 	discovered := g.machine.Guards.ListDiscoveredAddresses()
 	g.unlock()

@@ -18,6 +18,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/base/wait"
 	"github.com/floorguard/floorguard/internal/gateway/allowance"
 	"github.com/floorguard/floorguard/internal/gateway/httpserver"
 	"github.com/floorguard/floorguard/internal/gateway/lifecycle"
@@ -29,7 +30,9 @@ import (
 )
 
 const (
-	maxBodyBytes = allowance.MaxBodyBytes
+	// maxListenDelay is how long a gateway that is not ready waits before it listens, and answers guard_unavailable.
+	maxListenDelay = time.Second
+	maxBodyBytes   = allowance.MaxBodyBytes
 	// maxUnreadOutputBytes limits what one tenant's clients have not yet read; it holds the largest response.
 	maxUnreadOutputBytes = 2 * transport.MaxFrameBytes
 	// heapBallastBytes of untouched memory space out garbage collections. More of it
@@ -54,8 +57,8 @@ const (
 type Config struct {
 	// Name tells a restart of this gateway from the start of another one, in reports.
 	Name string
-	// Listener accepts tenant connections. Run closes it.
-	Listener net.Listener
+	// Address is that of the tenant API.
+	Address *net.TCPAddr
 	// Guards are guard addresses; the others are found in the catalog.
 	Guards []string
 	// DiscoveredGuards is transport.NewEpochError.DiscoveredGuards of the previous run, if any.
@@ -66,7 +69,7 @@ type Config struct {
 
 	// TLSCertificateFile and TLSKeyFile enable TLS for tenants. They reload without a restart.
 	TLSCertificateFile, TLSKeyFile string
-	// AllowPlaintext permits a Listener off loopback without TLS. It is off because API keys would cross
+	// AllowPlaintext permits an Address off loopback without TLS. It is off because API keys would cross
 	// the network unencrypted; set it behind a proxy that terminates TLS (journal/switches.md).
 	AllowPlaintext       bool
 	EnableFaultInjection bool
@@ -102,17 +105,16 @@ func NewDefaultConfig() Config {
 }
 
 func (c *Config) validate() error {
-	address, isTCP := c.Listener.Addr().(*net.TCPAddr)
 	switch {
 	case len(c.Guards) == 0:
 		return errors.New("--guards is required: expected at least one HOST:PORT")
 	case (c.TLSCertificateFile == "") != (c.TLSKeyFile == ""):
 		return errors.New("--tls-cert and --tls-key must be given together")
-	case c.TLSCertificateFile == "" && !c.AllowPlaintext && isTCP && !address.IP.IsLoopback():
+	case c.TLSCertificateFile == "" && !c.AllowPlaintext && !c.Address.IP.IsLoopback():
 		return fmt.Errorf(
 			"--listen %s is not a loopback address and would carry API keys in plaintext: "+
 				"give --tls-cert and --tls-key, or --allow-plaintext",
-			address,
+			c.Address,
 		)
 	case c.DecisionTimeout <= 0 || c.DecisionTimeout > protocol.MaxAttemptAge:
 		return fmt.Errorf(
@@ -151,6 +153,9 @@ func (c *Config) validate() error {
 
 // gateway is one running gateway.
 type gateway struct {
+	// acceptor runs server.Serve on listener.
+	acceptor sync.WaitGroup
+	listener net.Listener
 	config   Config
 	memory   protocol.InFloorMemory
 	start    time.Time
@@ -181,7 +186,6 @@ type gateway struct {
 
 // Run serves until ctx ends, then finishes the open requests.
 func Run(ctx context.Context, config Config) error {
-	defer func() { _ = config.Listener.Close() }()
 	if err := config.validate(); err != nil {
 		return err
 	}
@@ -191,24 +195,26 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	g.config.Listener, err = g.loop.AdoptListener(config.Listener)
-	if err != nil {
-		return fmt.Errorf("--listen: %w", err)
-	}
-	defer func() { _ = g.config.Listener.Close() }()
+	defer g.goroutines.Wait()
+	defer closePeers()
 	defer runtime.KeepAlive(make([]byte, heapBallastBytes))
 	touchHeap(heapBallastBytes + heapBallastBytes/2)
-	config.Ops.SetReadiness(g.checkReadiness)
 	config.Ops.SetWeight(g.getWeight)
 	if config.EnableFaultInjection {
 		config.Ops.HandleFault(g.setFault)
 	}
 	g.goroutines.Go(func() { g.loop.Run(peers, g.finishRound) })
-	g.goroutines.Go(func() { g.server.Serve(g.config.Listener) })
+	// A proxy without health checks tries another gateway if its connection is refused, but not after an error response.
+	wait.Until(ctx, maxListenDelay, pollInterval, func() bool { return g.checkReadiness() == nil })
+	if g.listener, err = g.openListener(peers); err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	g.acceptor.Go(func() { g.server.Serve(g.listener) })
+	config.Ops.SetReadiness(g.checkReadiness)
 	config.Logger.Info(
 		"gateway listening",
 		"address",
-		config.Listener.Addr().String(),
+		g.listener.Addr().String(),
 		"tls",
 		g.server.TLS != nil,
 		"max_connections",
@@ -225,9 +231,25 @@ func Run(ctx context.Context, config Config) error {
 	} else {
 		g.stop()
 	}
-	closePeers()
-	g.goroutines.Wait()
 	return err
+}
+
+func (g *gateway) openListener(ctx context.Context) (net.Listener, error) {
+	var config net.ListenConfig
+	// Multipath TCP adds CPU time to every handshake, and TCP_INFO then describes only one subflow.
+	config.SetMultipathTCP(false)
+	listener, err := config.Listen(ctx, "tcp", g.config.Address.String())
+	if err != nil {
+		return nil, err
+	}
+	return g.loop.AdoptListener(listener)
+}
+
+// stopAccepting returns once every accepted connection is counted.
+func (g *gateway) stopAccepting() {
+	g.server.Drain()
+	g.server.CloseListener(g.listener)
+	g.acceptor.Wait()
 }
 
 func newGateway(peers context.Context, config Config) (*gateway, error) {
@@ -338,8 +360,7 @@ func (g *gateway) drain() {
 	case <-time.After(g.config.DrainDelay):
 	case <-g.endpoint.Lineage.GetEpochEnd():
 	}
-	g.server.Drain()
-	_ = g.config.Listener.Close()
+	g.stopAccepting()
 	if !g.waitUntil(
 		cmp.Or(g.config.DrainTimeout, math.MaxInt64),
 		func() bool {

@@ -16,6 +16,8 @@ const (
 	heavyEvictionDelay = 100 * time.Millisecond
 	// acceptsPerYield bounds the time for which accepting from heavy sources keeps a processor from the event loop.
 	acceptsPerYield = 32
+	// maxCloseDelay limits the wait of CloseListener, which a flood could prolong.
+	maxCloseDelay = time.Second
 )
 
 // getSoftLimit returns the count of connections above which a new one is temporary: it closes after a response
@@ -66,6 +68,25 @@ func (s *Server) acceptConns(listener net.Listener, isHeavy bool) {
 			runtime.Gosched()
 		}
 	}
+}
+
+// CloseListener closes the listener of Serve once no connection waits to be accepted, since the kernel resets those.
+func (s *Server) CloseListener(listener net.Listener) {
+	s.mutex.Lock()
+	queue := s.heavyQueue
+	s.mutex.Unlock()
+	wait.Until(context.Background(), maxCloseDelay, time.Millisecond, func() bool {
+		return !hasWaitingConns(listener) && (queue == nil || !hasWaitingConns(queue.heavyListener))
+	})
+	if queue != nil { // It would otherwise get the new connections of listener.
+		queue.close()
+	}
+	_ = listener.Close()
+}
+
+func hasWaitingConns(listener net.Listener) bool {
+	length, _, err := measureAcceptQueue(listener)
+	return err == nil && length > 0
 }
 
 // addConn registers a new connection, unless limit connections are open.

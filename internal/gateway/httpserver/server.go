@@ -83,6 +83,7 @@ type Server struct {
 	mutex       sync.Mutex // protects the fields below
 	connections map[*Conn]struct{}
 	sources     sourceTable
+	heavyQueue  *heavyQueue // nil if all sources share one accept queue
 }
 
 // Serve accepts until the listener is closed. Accepted connections stay open
@@ -109,7 +110,7 @@ func (s *Server) Serve(listener net.Listener) {
 	} else {
 		defer queue.close()
 		s.mutex.Lock()
-		s.sources.steerSources = queue.setSources
+		s.heavyQueue, s.sources.steerSources = queue, queue.setSources
 		s.mutex.Unlock()
 		go s.acceptConns(queue.heavyListener, true)
 		go s.acceptConns(queue.dropListener, true)
