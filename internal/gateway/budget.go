@@ -26,7 +26,7 @@ type account struct {
 	// contractBytes, inFloorLimit and floorRPS are the MaxRequestBytes, LimitBytes and FloorRPS of its allowance, or 0.
 	contractBytes, inFloorLimit, floorRPS atomic.Int64
 	inFloorBytes, bestEffortBytes         atomic.Int64
-	bestEffortRequests                    atomic.Int64
+	bestEffortRequests, inFloorQueries    atomic.Int64
 
 	mutex sync.Mutex // protects the fields below
 	// largeBodyCount counts the large bodies of largeBodyWindow that may be in-floor.
@@ -80,8 +80,10 @@ type charge struct {
 	gateway *gateway
 	account *account
 	inFloor bool
-	// isMultiplexed says that the request is an HTTP/2 stream, which holds no connection of its own.
+	// isMultiplexed says that the request holds no connection of its own: it is an HTTP/2 stream, or has no client.
 	isMultiplexed bool
+	// isQuery says that the request is a lookup, a cancellation or a usage query.
+	isQuery bool
 	// isThrottled says that the body is large, and beyond the floors.
 	isThrottled bool
 	byteCount   int64
@@ -96,6 +98,21 @@ func (c *charge) IsUnthrottled() bool {
 
 // Reserve implements httpserver.Reserver.
 func (c *charge) Reserve(byteCount int) bool {
+	return c.reserveInLane(byteCount) || c.isQuery && c.byteCount == 0 && c.reserveInFloorQuery(byteCount)
+}
+
+// reserveInFloorQuery lets a tenant have one floor of queries open while the best-effort pool is full. Other tenants
+// could otherwise keep it from its billed results.
+func (c *charge) reserveInFloorQuery(byteCount int) bool {
+	c.inFloor = true
+	if c.account.inFloorQueries.Add(1) > c.account.floorRPS.Load() || !c.reserveInLane(byteCount) {
+		c.account.inFloorQueries.Add(-1)
+		c.inFloor = false
+	}
+	return c.inFloor
+}
+
+func (c *charge) reserveInLane(byteCount int) bool {
 	added, requestCount := int64(byteCount), int64(0)
 	if c.byteCount == 0 {
 		added, requestCount = added+requestOverheadBytes, 1
@@ -147,7 +164,18 @@ func (c *charge) release() {
 	if c.byteCount != 0 {
 		c.add(-c.byteCount, -1)
 		c.byteCount = 0
+		if c.isQuery && c.inFloor {
+			c.account.inFloorQueries.Add(-1)
+		}
 	}
+}
+
+// releaseConnection is for a request that stays open without its client.
+func (c *charge) releaseConnection() {
+	if c.byteCount != 0 {
+		c.add(0, -1)
+	}
+	c.isMultiplexed = true
 }
 
 // hasBestEffortRoom reports whether the best-effort pool could take an in-floor charge.

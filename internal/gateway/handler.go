@@ -298,7 +298,7 @@ func (x *exchange) serveLookup(requestID []byte, query string) *apiError {
 }
 
 func (x *exchange) submitQuery(kind lifecycle.Kind) *apiError {
-	x.Kind = kind
+	x.Kind, x.isQuery = kind, true
 	if _, err := x.conn.ReadBody(requestOverheadBytes, &x.charge); errors.Is(err, httpserver.ErrOverLimit) {
 		return x.shed()
 	} else if err != nil {
@@ -325,6 +325,7 @@ func (x *exchange) HandleEviction() {
 	now := g.lock()
 	if x.conn != nil {
 		x.writeError(&g.scratch, errEvicted)
+		x.releaseConnection()
 		g.machine.Evict(now, &x.Request)
 	}
 	g.unlock()
@@ -339,6 +340,7 @@ func (x *exchange) HandleDisconnect() {
 			x.RetractContent()
 		}
 		x.conn = nil
+		x.releaseConnection()
 		g.metrics.disconnects.Inc()
 		g.machine.Abandon(now, &x.Request)
 	}

@@ -206,6 +206,7 @@ func (g *gateway) Admit(request *lifecycle.Request) {
 	headers.add("Preference-Applied", "respond-async")
 	headers.add("Location", formatLocation(string(x.Attempt.RequestID)))
 	x.writeResponse(http.StatusAccepted, successLabel, *headers, x.renderStatus())
+	x.releaseConnection()
 }
 
 // formatLocation returns the target of a lookup. Clients remove the segments "." and "..", even if percent-encoded.

@@ -113,6 +113,7 @@ type Machine struct {
 	shedHints   map[poolKey]shedHint
 	// unheldKeys has the expiry of each key from ShardReply.UnheldKeys.
 	unheldKeys map[protocol.RequestKey]time.Duration
+	duplicates map[ticketKey]*duplicateHolds
 	delay      delayMeter
 	loss       lossMeter
 
@@ -128,6 +129,7 @@ func New(config Config, output Output) *Machine {
 		environment: environment{config: config, output: output, catalog: &catalog.Catalog{}},
 		requests:    newHandleTable(),
 		queryQuota:  newQuota(),
+		duplicates:  map[ticketKey]*duplicateHolds{},
 		unheldKeys:  map[protocol.RequestKey]time.Duration{},
 		targetDelay: maxTargetDelay,
 		shedHints:   map[poolKey]shedHint{},

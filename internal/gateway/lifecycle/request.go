@@ -92,6 +92,8 @@ type Request struct {
 	hasRetractedContent bool
 	// isSuperseded says that the leader no longer finds the held ticket under its request ID.
 	isSuperseded bool
+	// duplicates is set while the request holds a ticket that another one created.
+	duplicates *duplicateHolds
 	// isReportedLate says that a protocol.Counts has listed the stream as late.
 	isReportedLate bool
 	// RetryAfter is the model server's hint with its refusal, or 0.

@@ -177,6 +177,7 @@ func (m *Machine) detachClient(now time.Duration, request *Request, hasLeftStrea
 		m.Workers.endCall(request)
 	}
 	m.Workers.announceDeparture(request)
+	m.releaseExcessDuplicate(request)
 }
 
 func isOpen(state protocol.State) bool {
@@ -235,6 +236,12 @@ func (m *Machine) handleDecision(request *Request, update *protocol.Update) {
 	request.phase = phaseHolding
 	m.output.Admit(request)
 	if isOpen(update.State) {
+		if update.Replayed {
+			m.addDuplicate(request)
+		}
+		if m.releaseExcessDuplicate(request) {
+			return
+		}
 		m.reportAbsence(request)
 	}
 	m.handleTicketState(request, update)
@@ -276,6 +283,7 @@ func (m *Machine) finishRequest(request *Request, reason EndReason) {
 		m.countLateResponse(request)
 	}
 	request.releaseQuota()
+	m.removeDuplicate(request)
 	m.Workers.endCall(request)
 	request.session.removeRequest(request)
 	m.requests.removeRequest(request.Attempt.Handle)

@@ -29,8 +29,14 @@ type deliveryFailures struct {
 	isCutOff           bool
 	trialAt, expiresAt time.Duration
 	// countsByTicket and workers are kept until isCutOff is set.
-	countsByTicket map[protocol.DecisionID]int
+	countsByTicket map[protocol.DecisionID]failureCount
 	workers        []protocol.WorkerID
+}
+
+// failureCount counts the failed assignments of a ticket. Each of its holders reports each of them.
+type failureCount struct {
+	count          int
+	lastAssignment protocol.AssignmentID
 }
 
 // findFailures returns the session's unexpired failures for model, or nil.
@@ -78,7 +84,7 @@ func (s *session) recordFailure(
 ) []protocol.WorkerID {
 	failures := s.findFailures(model, elapsed)
 	if failures == nil {
-		failures = &deliveryFailures{countsByTicket: map[protocol.DecisionID]int{}}
+		failures = &deliveryFailures{countsByTicket: map[protocol.DecisionID]failureCount{}}
 		if s.failures == nil {
 			s.failures = map[protocol.ModelID]*deliveryFailures{}
 		}
@@ -90,8 +96,10 @@ func (s *session) recordFailure(
 		return []protocol.WorkerID{state.Worker}
 	}
 	failures.workers = append(failures.workers, state.Worker)
-	failures.countsByTicket[state.ID]++
-	if failures.countsByTicket[state.ID] < cutOffFailureCount {
+	if previous := failures.countsByTicket[state.ID]; previous.lastAssignment != state.Assignment {
+		failures.countsByTicket[state.ID] = failureCount{previous.count + 1, state.Assignment}
+	}
+	if failures.countsByTicket[state.ID].count < cutOffFailureCount {
 		return nil
 	}
 	failures.isCutOff = true

@@ -109,3 +109,16 @@ func TestWorkersOwnReportCountsAsTheGatewaysDelivery(t *testing.T) {
 	returnAssignment()
 	require.Equal(t, protocol.StateAssigned, f.admit(cutOffGateway, "next").State)
 }
+
+func TestDuplicatesOfOneFailedAssignmentMarkNoGatewayAsCutOff(t *testing.T) {
+	f := newFixture(t, 1000)
+	var reports []protocol.Report
+	for range 3 {
+		update := f.admit(healthyGateway, "repeated")
+		reports = append(reports, protocol.Report{
+			Handle: update.Handle, Ticket: update.Decision, Assignment: update.Assignment.ID, Kind: protocol.ReportUnreachable,
+		})
+	}
+	f.send(healthyGateway, protocol.ShardRequest{Reports: reports})
+	require.Equal(t, protocol.StateAssigned, f.admit(healthyGateway, "other").State)
+}
