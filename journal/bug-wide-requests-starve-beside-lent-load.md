@@ -10,7 +10,13 @@
   Now all requests complete, only the first is late (0.4 to 0.8 s), and none of another contract's 600 is late. No format or message changed.
 - **Cost:** Fewer slots are lent while such requests keep coming, and for 5 s more. With another shard's load, up to every worker that rejected one keeps the room.
   In a simulation with `n=10`, the useful slots of 4 workers fell from 80% to 74% on the same shard, and from 77% to 59% on another; those of 32 workers from 94% to 90%.
-- **Still open:** The first such request waits for lent requests to end, and times out if they outlast `queue_timeout`. A contract states no largest `n`, so only a whole idle worker would prevent that.
-  With several shards, one that is not short and runs as `borrowed` needs its shard's lendable slots on one worker, and can time out. No fix was tried for that.
-- **Test:** `TestWideJobsCompleteBesideContinuousBestEffortLoad`, `TestWideJobPastItsDeadlineGetsLendableSlots`; expected to fail: `TestFirstWideJobIsOnTimeBesideBestEffortLoad`, `TestWideJobBeyondItsShareCompletesBesideAnotherShardsLoad`.
+- **The first such request** still waited for lent requests to end. With one shard, one worker now keeps room for a contract's share and `burst`, up to a quarter of the model's slots, and `status` counts that room.
+  It costs up to one worker's slots for long best-effort requests, even if no such request comes: in the simulation, useful slots fell from 74% to 62% on 4 workers, and from 91% to 89% on 16.
+- **A request that had become `borrowed`** needed its own shard's lendable slots on one worker. It may now use other shards' lendable slots, and the worker stops lending them until it starts, for at most 5 s after its last attempt.
+  With two shards and 2 to 16 workers, 0 of 1,036 timed out, against 21. A first version let a contract that always exceeds its share cut best-effort work from 27 slots to 0, so this applies only while the contract holds less than its share.
+  Beside such a contract, best-effort work now falls by up to 11%.
+- **Still open:** With several shards, with several such requests at once, or above a quarter of the model's slots, a request waits for lent ones to end, and times out if they outlast `queue_timeout`.
+  Keeping a whole worker there too was tried: useful slots fell from 55% to 46% with two shards, which fails `TestWideJobsCompleteBesideContinuousBestEffortLoad`, and from 55% to 37% on 2 workers.
+- **Test:** `TestWideJobsCompleteBesideContinuousBestEffortLoad`, `TestWideJobPastItsDeadlineGetsLendableSlots`, `TestFirstWideJobIsOnTimeBesideBestEffortLoad`, `TestLendingCountsTheSlotsReservedForAWideJob`,
+  `TestWideJobBeyondItsShareCompletesBesideAnotherShardsLoad`, `TestBorrowedJobOverItsPinLimitReservesItsSlotsUntilItStarts`; expected to fail: `TestFirstWideJobIsOnTimeWithSeveralShards`.
 - **Cost across shards.** An independent tester (a model) sent one 50 ms request with `n=16` every 2 s to 4 workers that cannot cancel. Another shard's best-effort completions fell from all to about 30% (578 of 1,931 and 591 of 1,935), with a p99 of 6 to 7 s. Without the fix, 9 of 14 of the wide requests timed out.

@@ -215,15 +215,18 @@ func (p *pool) allotSlots(weights []float64, shard protocol.ShardID) {
 	}
 	p.reserveLargestShare()
 	for _, w := range p.slotOrder {
-		if !w.nonPreemptive || !p.isSplit {
-			w.hasUsableOtherShardSlots = w.slots < int32(w.declaredSlots)
-		}
-		w.lendable = min(w.lendable, w.pinLimit)
 		if w.nonPreemptive {
 			p.maxReservedSlots = max(p.maxReservedSlots, int32(w.declaredSlots)-w.pinLimit)
 		} else {
 			p.maxReservedSlots = max(p.maxReservedSlots, int32(w.declaredSlots))
 		}
+	}
+	p.reserveWidestJob()
+	for _, w := range p.slotOrder {
+		if !w.nonPreemptive || !p.isSplit {
+			w.hasUsableOtherShardSlots = w.slots < int32(w.declaredSlots)
+		}
+		w.lendable = min(w.lendable, w.pinLimit)
 		if p.isSplit {
 			p.maxLendable = max(p.maxLendable, w.lendable)
 		} else {

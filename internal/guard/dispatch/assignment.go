@@ -237,7 +237,8 @@ func (w *worker) getPreemptionDelay(now protocol.Time, job *Job, age float64) fl
 		// The slack assumes that the job needs two thirds of the deadline.
 		delay += max(deadline*2/3-job.bound*w.getSlowdown()*predictionError*p.cost.tailFactor, 0)
 	}
-	return max(delay, 0)
+	// The prediction may be wrong, so the slot must be free by a third of the deadline.
+	return max(min(delay, deadline/3-w.cancelDelay-age), 0)
 }
 
 // isWaitUnbounded reports whether a conforming job may find no job to preempt on w, and so should leave it

@@ -147,12 +147,24 @@ func TestSimultaneousStartOfLongRequestsDelaysNoContract(t *testing.T) {
 }
 
 func TestPreemptionDelayLeavesTwoThirdsOfTheDeadline(t *testing.T) {
-	const message = "PreemptAfter exceeds a third of the deadline"
+	s := newTestScheduler(8)
+	completeJobs(s)
+	for _, age := range []time.Duration{0, 40 * time.Millisecond} {
+		placement := s.Submit(testEpoch, newJob(assuredTenant, testEpoch.Add(-age))).Placement
+		require.Positive(t, placement.PreemptAfter)
+		assert.LessOrEqual(t, age+placement.PreemptAfter+fastCancel, testDeadline/3)
+	}
+}
+
+func TestPreemptionDelayLeavesTimeForTheCommits(t *testing.T) {
+	const message = "PreemptAfter and the cancel delay exceed the slack"
 	knownbug.ExpectFailure(t, message, func(t *testing.T) {
 		s := newTestScheduler(8)
 		completeJobs(s)
-		assert.LessOrEqual(t, s.Submit(testEpoch, newJob(assuredTenant, testEpoch)).Placement.PreemptAfter,
-			testDeadline/3, message)
+		s.inventory.pools[0].overhead = longCommit.Seconds()
+		job := newJob(assuredTenant, testEpoch)
+		delay := s.Submit(testEpoch, job).Placement.PreemptAfter + fastCancel
+		assert.LessOrEqual(t, delay.Seconds(), job.flow.pool.getSlack(testDeadline.Seconds()), message)
 	})
 }
 

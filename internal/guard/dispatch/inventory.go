@@ -163,7 +163,7 @@ func (v *inventory) updateContracts() {
 		p.contracts = p.contracts[:0]
 		p.shareSum = 0
 		p.sharesByShard = nil
-		p.burstSum = 0
+		p.burstSum, p.maxConformingSlots = 0, 0
 		p.minDeadline = 0
 		p.maxDeadline = 0
 		p.maxShare, p.secondShare = 0, 0
@@ -181,6 +181,8 @@ func (v *inventory) updateContracts() {
 				*share = max(*share, byShard[tenant.Shard])
 				bursts[p] += max(float64(contract.Burst), 1)
 				p.burstSum = max(p.burstSum, bursts[p])
+				p.maxConformingSlots = max(p.maxConformingSlots,
+					float64(contract.FloorRPS)*p.nominal+float64(contract.Burst))
 			}
 		}
 	}

@@ -139,12 +139,14 @@ func TestConformingJobsDoNotWaitBehindLongOnes(t *testing.T) {
 	}
 }
 
-// BenchmarkTurnToLongRequests fails with this seed, and with 3% of all.
+// BenchmarkTurnToLongRequests fails with about 2% of all seeds. Any change of placement changes which ones.
 func TestTurnToLongRequestsWithASlowCommitDelaysNoContract(t *testing.T) {
 	knownbug.ExpectFailure(t, "is not greater than or equal to", func(t *testing.T) {
-		s := newScenario(fastCancel, longCommit).addContractThatTurnsToLongRequests()
-		s.seed, s.runTime = 100_070, 4*time.Second
-		assertLatencyFloor(t, s.run(), contractCount)
+		for seed := uint64(100_000); seed < 100_400 && !t.Failed(); seed++ {
+			s := newScenario(fastCancel, longCommit).addContractThatTurnsToLongRequests()
+			s.seed, s.runTime = seed, 4*time.Second
+			assertLatencyFloor(t, s.run(), contractCount)
+		}
 	})
 }
 

@@ -41,19 +41,20 @@ func GetLending(current *catalog.Catalog) (lendings []Lending) {
 
 func (p *pool) getLending() Lending {
 	lending := Lending{Model: p.model, Slots: uint32(p.slotCount), MaxCancelDelay: toDuration(p.getMaxCancelDelay())}
-	var preemptiveSlots uint32
+	var preemptiveSlots, unpinnedSlots uint32
 	for _, w := range p.workers {
 		if !w.nonPreemptive {
 			preemptiveSlots += w.declaredSlots
 			continue
 		}
 		lending.NonPreemptiveWorkers++
+		unpinnedSlots += w.declaredSlots - uint32(w.pinLimit)
 		if delay := toDuration(w.cancelDelay); delay < 0 || lending.CancelDelay >= 0 && delay > lending.CancelDelay {
 			lending.CancelDelay = delay
 		}
 	}
 	reserve := uint32(min(math.Ceil(p.getTotalReserve()), float64(p.slotCount)))
-	lending.ReservedSlots = reserve - min(reserve, preemptiveSlots)
+	lending.ReservedSlots = max(reserve-min(reserve, preemptiveSlots), unpinnedSlots)
 	if lending.Slots-reserve < p.maxWorkerSlots {
 		lending.MaxPromptTokens = p.maxSharedPromptTokens
 	}

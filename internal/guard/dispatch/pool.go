@@ -150,6 +150,8 @@ type pool struct {
 	shareSum      float64 // of this shard's contracts
 	sharesByShard []float64
 	burstSum      float64 // of the contracts of all shards
+	// maxConformingSlots is the largest sum of one contract's share and burst.
+	maxConformingSlots float64
 	// maxShareTenant has maxShare, and secondShare is the largest share of the other tenants.
 	maxShareTenant protocol.TenantID
 	secondShare    float64

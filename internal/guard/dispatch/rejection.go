@@ -63,6 +63,9 @@ func (q *jobQueue) findWorkerForQueuedJob(now protocol.Time, job *Job) *worker {
 		w, _ = q.selector.findWorker(now, job)
 	}
 	if w == nil {
+		w = job.findWorkerBeyondAllotment(now)
+	}
+	if w == nil {
 		job.flow.pool.reserveSlotsForQueuedJob(now, job)
 	}
 	return w

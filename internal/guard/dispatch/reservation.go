@@ -52,8 +52,20 @@ type reservations struct {
 
 func (j *Job) needsReservation() bool {
 	p := j.flow.pool
-	return j.Conforming && j.Class == protocol.Assured && j.slotCount > max(p.maxReservedSlots, 1) &&
-		p.hasNonPreemptive && !j.flow.exceedsDeadline(j)
+	return j.Conforming && j.Class == protocol.Assured && j.slotCount > 1 && p.hasNonPreemptive &&
+		(j.slotCount > p.maxReservedSlots || j.needsLendableSlots() && j.flow.hasUnusedShare()) &&
+		!j.flow.exceedsDeadline(j)
+}
+
+// hasUnusedShare reports whether the contract runs no borrowed job, and holds less than its share. One that always
+// exceeds its share would otherwise keep best-effort jobs from all lendable slots.
+func (f *flow) hasUnusedShare() bool {
+	return f.counts[protocol.PriorityBorrowed] == 0 && float64(f.counts[protocol.PriorityConforming]) < f.share
+}
+
+// needsLendableSlots reports whether a borrowed job may not use the reserve.
+func (j *Job) needsLendableSlots() bool {
+	return j.priority == protocol.PriorityBorrowed && j.length != lengthShort && !j.isBorrowedWithinShare()
 }
 
 // reserveSlotsForQueuedJob follows a search that found no worker for job.
@@ -62,7 +74,7 @@ func (p *pool) reserveSlotsForQueuedJob(now protocol.Time, job *Job) {
 		return
 	}
 	p.poolReservation.extend(now, job.slotCount, poolReservationDuration)
-	if job.priority == protocol.PriorityBorrowed && job.length != lengthShort && !job.isBorrowedWithinShare() {
+	if job.needsLendableSlots() {
 		p.borrowedReservation.extend(now, job.slotCount, poolReservationDuration)
 	}
 }
@@ -111,4 +123,21 @@ func (j *Job) findFirstRejectingWorker(now protocol.Time) *worker {
 		return nil
 	}
 	return w
+}
+
+// findWorkerBeyondAllotment returns a worker for a borrowed job that is wider than this shard's lendable slots on
+// every worker, or nil. The worker enforces worker.pinLimit, and reserves the slots if other shards' jobs pin them, so
+// each retry goes to the same one.
+func (j *Job) findWorkerBeyondAllotment(now protocol.Time) *worker {
+	p := j.flow.pool
+	if !p.isSplit || j.slotCount <= p.maxLendable || !j.needsReservation() || j.isExclusive ||
+		!j.flow.hasUnusedShare() || getTiers(j) == (tiers{}) {
+		return nil
+	}
+	for _, w := range p.workers {
+		if w.state == stateNormal && j.isPinLimitedOn(w) && w.isEligibleFor(now, j) {
+			return w
+		}
+	}
+	return nil
 }

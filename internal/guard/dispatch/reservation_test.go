@@ -33,6 +33,7 @@ func TestWideJobsCompleteBesideContinuousBestEffortLoad(t *testing.T) {
 		"other shard, 32 workers": {32, 2, 1},
 		"same shard":              {4, 2, 0},
 		"one shard":               {4, 1, 0},
+		"one shard, 2 workers":    {2, 1, 0},
 	} {
 		for _, execution := range []time.Duration{time.Second, 3 * time.Second} {
 			t.Run(name+","+execution.String(), func(t *testing.T) {
@@ -53,22 +54,39 @@ func TestWideJobsCompleteBesideContinuousBestEffortLoad(t *testing.T) {
 }
 
 func TestWideJobBeyondItsShareCompletesBesideAnotherShardsLoad(t *testing.T) {
-	knownbug.ExpectFailure(t, "timeouts", func(t *testing.T) {
-		assert.Zero(t, newWideJobScenario(4, 2, 1).runWithControl().tenantResults[1].timedOut, "timeouts")
-	})
+	c := newWideJobScenario(4, 2, 1).runWithControl()
+	assert.Zero(t, c.tenantResults[1].timedOut, "timeouts")
+	assertLatencyFloor(t, c, 1)
 }
 
 func TestFirstWideJobIsOnTimeBesideBestEffortLoad(t *testing.T) {
+	assertLatencyFloor(t, newWideJobScenario(4, 1, 0).run(), 2)
+}
+
+func TestFirstWideJobIsOnTimeWithSeveralShards(t *testing.T) {
 	knownbug.ExpectFailure(t, "late requests", func(t *testing.T) {
-		assert.Zero(t, newWideJobScenario(4, 1, 0).run().tenantResults[1].late, "late requests")
+		assert.Zero(t, newWideJobScenario(4, 2, 1).runWithControl().tenantResults[1].late, "late requests")
 	})
+}
+
+func TestLendingCountsTheSlotsReservedForAWideJob(t *testing.T) {
+	current := newWideJobScenario(4, 1, 0).buildCatalog()
+	s := New(Config{})
+	s.SetCatalog(testEpoch, current)
+	lending := GetLending(current)[0]
+	for range lending.Slots {
+		s.Submit(testEpoch, newLongJob(3))
+	}
+	assert.EqualValues(t, s.inventory.pools[0].totals.pinned, lending.Slots-lending.ReservedSlots)
 }
 
 // A job of 150 ms is not short, so past its deadline it needs slots within worker.pinLimit.
 func TestWideJobPastItsDeadlineGetsLendableSlots(t *testing.T) {
-	s := newWideJobScenario(4, 1, 0)
-	s.tenants[1] = tenantSpec{floorRPS: 40, burstSize: 1, start: 8 * time.Second, stop: 9 * time.Second, sequences: 10,
-		size: newFixedSize(150 * time.Millisecond)}
-	s.tenants[2].size = newFixedSize(5 * time.Second)
-	assert.Equal(t, 1, s.run().tenantResults[1].completed)
+	for workerCount, sequences := range map[int]uint32{2: 9, 4: 10} {
+		s := newWideJobScenario(workerCount, 1, 0)
+		s.tenants[1] = tenantSpec{floorRPS: 40, burstSize: 1, start: 8 * time.Second, stop: 9 * time.Second,
+			sequences: sequences, size: newFixedSize(150 * time.Millisecond)}
+		s.tenants[2].size = newFixedSize(5 * time.Second)
+		assert.Equal(t, 1, s.run().tenantResults[1].completed, "%d workers", workerCount)
+	}
 }

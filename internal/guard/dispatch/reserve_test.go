@@ -86,9 +86,32 @@ func TestReserveServesRequestsOfSeveralSequences(t *testing.T) {
 }
 
 func TestReserveServesAWholeShareOfSeveralSequences(t *testing.T) {
+	c := runSequencesBesideLongJobs(64, 1, 1000, 150)
+	assert.Zero(t, c.tenantResults[0].late, "late requests")
+	assertLatencyFloor(t, c, 2)
+}
+
+func TestReserveOfSeveralShardsServesAWholeShareOfSeveralSequences(t *testing.T) {
 	knownbug.ExpectFailure(t, "late requests", func(t *testing.T) {
-		assert.Zero(t, runSequencesBesideLongJobs(64, 1, 1000, 150).tenantResults[0].late, "late requests")
+		assert.Zero(t, runSequencesBesideLongJobs(64, 2, 1000, 150).tenantResults[0].late, "late requests")
 	})
+}
+
+// The loss moves the groups to workers whose slots are already pinned.
+func TestGroupedReserveOutlivesTheLossOfAWorker(t *testing.T) {
+	s := newScenario(neverCancels, shortCommit)
+	s.workers, s.runTime = 64, 6*time.Second
+	s.tenants = []tenantSpec{
+		{floorRPS: 1000, rate: 1000, start: 3 * time.Second, size: drawInteractiveSize},
+		{rate: 400, size: newFixedSize(time.Minute)},
+	}
+	s.actions = append(s.actions, action{2 * time.Second, func(c *cluster) {
+		workers := c.schedulers[0].inventory.workers
+		lost := slices.MinFunc(workers, func(a, b *worker) int { return int(a.pinLimit - b.pinLimit) })
+		applyChange(c.schedulers[0], c.Now, catalog.Change{RemovedWorkers: []protocol.WorkerID{lost.id}})
+		require.Len(t, lost.pool.workers, s.workers-1)
+	}})
+	assertLatencyFloor(t, s.run(), 1)
 }
 
 func TestLongUnstatedRequestsDelayNoContractOnNonPreemptiveWorkers(t *testing.T) {

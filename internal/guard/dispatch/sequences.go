@@ -9,6 +9,9 @@ import (
 // A job of several sequences needs all its slots on one worker, and nothing preempts a conforming job. So long-running
 // conforming jobs leave room on layout.reservedWorker, and a job of several sequences does not queue behind them.
 
+// wideJobSlotDivisor gives the largest part of a pool's slots that is reserved in case a job of many sequences comes.
+const wideJobSlotDivisor = 4
+
 // isExpectedLongRunning reports whether the job should hold its slots for longer than its contract's deadline.
 func (j *Job) isExpectedLongRunning() bool {
 	return j.flow.exceedsDeadline(j) ||
@@ -22,10 +25,16 @@ func (w *worker) isBlockedByLongRunningJobs(job *Job) bool {
 		w.longRunningSlots+job.getSlotCountOn(w) > int32(w.declaredSlots)
 }
 
-// wouldTakeReservedSlots reports whether job would leave too few slots on w for another contract's whole slot share.
+// wouldTakeReservedSlots reports whether job may leave too few slots on w for another contract's whole slot share.
 func (w *worker) wouldTakeReservedSlots(job *Job) bool {
 	p := w.pool
-	if w != p.reservedWorker || job.priority != protocol.PriorityConforming || !job.isExpectedLongRunning() {
+	if w != p.reservedWorker || job.priority != protocol.PriorityConforming {
+		return false
+	}
+	// In a smaller pool, the other workers would get far more than their part of the ordinary load.
+	mayBeLongRunning := (job.Features.Size.MaxTokens == 0 || job.bound > job.flow.deadline) &&
+		int64(w.declaredSlots) <= p.slotCount/wideJobSlotDivisor
+	if !mayBeLongRunning && !job.isExpectedLongRunning() {
 		return false
 	}
 	share := p.maxShare
@@ -50,6 +59,7 @@ func (p *pool) recordShare(tenant protocol.TenantID, share float64) {
 
 // findWorker is searchTiers, except that a long-running job takes the reserved slots of layout.reservedWorker
 // only if the best other worker cannot start it in time.
+// A job that only may be long-running preempts nothing to avoid them.
 func (s *workerSelector) findWorker(now protocol.Time, job *Job) (*worker, protocol.Override) {
 	w, override := s.searchTiers(now, job)
 	if w == nil || w.state != stateNormal || !w.wouldTakeReservedSlots(job) {
@@ -60,6 +70,10 @@ func (s *workerSelector) findWorker(now protocol.Time, job *Job) (*worker, proto
 	job.skipsReservedWorker = false
 	if other == nil || other.sets&setClaimable == 0 || other.getMissingSlots(job, setClaimable) > 0 ||
 		other.isTooSlowFor(job) {
+		return w, override
+	}
+	if !job.isExpectedLongRunning() &&
+		(other.sets&anyFree == 0 || other.getMissingSlots(job, anyFree) > 0 || other.hasOverdueJob()) {
 		return w, override
 	}
 	return other, otherOverride

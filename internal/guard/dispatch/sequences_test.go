@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
@@ -75,9 +76,9 @@ func TestSequencesCountTowardTheSlotShare(t *testing.T) {
 	}
 }
 
-// runSequencesBesideLongConformingJobs runs three contracts on 4 workers. The first sends n=8 and the second n=1.
+// newLongConformingJobsScenario has three contracts on 4 workers. The first sends n=8 and the second n=1.
 // The third has started 16 jobs of a minute before, within its share.
-func runSequencesBesideLongConformingJobs(shardCount int, omitsMaxTokens bool) *cluster {
+func newLongConformingJobsScenario(omitsMaxTokens bool) *scenario {
 	s := newScenario(fastCancel, shortCommit)
 	s.workers, s.measureFrom, s.runTime = 4, 4*time.Second, 20*time.Second
 	size := newFixedSize(testServiceTime)
@@ -89,7 +90,11 @@ func runSequencesBesideLongConformingJobs(shardCount int, omitsMaxTokens bool) *
 			size: newFixedSize(time.Minute), omitsMaxTokens: omitsMaxTokens,
 		},
 	}
-	return s.runOnShards(shardCount)
+	return s
+}
+
+func runSequencesBesideLongConformingJobs(shardCount int, omitsMaxTokens bool) *cluster {
+	return newLongConformingJobsScenario(omitsMaxTokens).runOnShards(shardCount)
 }
 
 func TestSequencesStartBesideLongConformingJobs(t *testing.T) {
@@ -106,15 +111,38 @@ func TestSequencesStartBesideLongConformingJobs(t *testing.T) {
 func TestSequencesThatFitNoWorkerDelayNoOtherContract(t *testing.T) {
 	for _, shardCount := range []int{1, 2, 3} {
 		t.Run(fmt.Sprint("shards=", shardCount), func(t *testing.T) {
-			result := runSequencesBesideLongConformingJobs(shardCount, true).tenantResults[1]
-			assert.Positive(t, result.covered)
-			assert.Zero(t, result.late, "late requests")
+			for _, c := range []*cluster{
+				runSequencesBesideLongConformingJobs(shardCount, true), runSequencesAfterAFloorIncrease(shardCount),
+			} {
+				assert.Positive(t, c.tenantResults[1].covered)
+				assert.Zero(t, c.tenantResults[1].late, "late requests")
+			}
 		})
 	}
 }
 
 func TestSequencesStartBesideUnexpectedlyLongConformingJobs(t *testing.T) {
+	assertLatencyFloor(t, runSequencesBesideLongConformingJobs(1, true), 2)
+}
+
+// runSequencesAfterAFloorIncrease raises the first contract's floor after the long jobs have started on every worker.
+func runSequencesAfterAFloorIncrease(shardCount int) *cluster {
+	s := newLongConformingJobsScenario(true)
+	floorRPS := s.tenants[0].floorRPS
+	s.tenants[0].floorRPS = 1
+	s.actions = append(s.actions, action{3 * time.Second, func(c *cluster) {
+		s.tenants[0].floorRPS = floorRPS
+		allotments := c.catalog.Allotments
+		c.catalog = s.buildCatalog().Apply(&catalog.Change{Allotments: allotments})
+		for _, scheduler := range c.schedulers {
+			scheduler.SetCatalog(c.Now, c.catalog)
+		}
+	}})
+	return s.runOnShards(shardCount)
+}
+
+func TestSequencesStartAfterAFloorIncrease(t *testing.T) {
 	knownbug.ExpectFailure(t, "late requests", func(t *testing.T) {
-		assert.Zero(t, runSequencesBesideLongConformingJobs(1, true).tenantResults[0].late, "late requests")
+		assert.Zero(t, runSequencesAfterAFloorIncrease(1).tenantResults[0].late, "late requests")
 	})
 }

@@ -17,10 +17,15 @@ type slotReservation struct {
 
 // updateReservation reserves the slots of a rejected conforming job of several sequences. Otherwise other shards
 // would lend each slot again as it becomes free. A later assured job of that size renews the reservation.
+// A borrowed job that would exceed its protocol.PinLimit reserves its slots within that limit.
 func (w *Worker) updateReservation(now protocol.Time, dispatch *protocol.Dispatch, isRejected bool) {
 	slotCount, reservation := w.getSlotCount(dispatch), &w.reservation
 	if slotCount == 1 {
 		return
+	}
+	if limit := int(dispatch.Assignment.PinLimit.Slots); slotCount <= limit && w.countPinnedSlots(now)+slotCount > limit &&
+		(now >= w.borrowedReservation.expiresAt || slotCount >= w.borrowedReservation.slotCount) {
+		w.borrowedReservation = slotReservation{slotCount, now.Add(reservationDuration)}
 	}
 	isActive := now < reservation.expiresAt
 	switch {
@@ -32,13 +37,16 @@ func (w *Worker) updateReservation(now protocol.Time, dispatch *protocol.Dispatc
 	}
 }
 
-// wouldPinReserve reports whether starting job would exceed its protocol.PinLimit, or pin the slots of
-// w.reservation. Only the worker knows the jobs of all shards.
-func (w *Worker) wouldPinReserve(now protocol.Time, job *Job) bool {
-	if job.Assignment.PinLimit.Slots == 0 {
-		return false
+// releaseBorrowedReservation ends w.borrowedReservation if job, which starts, takes its slots.
+func (w *Worker) releaseBorrowedReservation(job *Job) {
+	if job.Assignment.Priority == protocol.PriorityBorrowed && job.Assignment.PinLimit.Slots != 0 &&
+		job.SlotCount >= w.borrowedReservation.slotCount {
+		w.borrowedReservation = slotReservation{}
 	}
-	pinnedCount := job.SlotCount
+}
+
+// countPinnedSlots returns the slots that count toward a protocol.PinLimit.
+func (w *Worker) countPinnedSlots(now protocol.Time) (pinnedCount int) {
 	for _, list := range [...]*jobList{
 		&w.cancelling, &w.running[protocol.PriorityBestEffort], &w.running[protocol.PriorityBorrowed],
 	} {
@@ -49,9 +57,23 @@ func (w *Worker) wouldPinReserve(now protocol.Time, job *Job) bool {
 			}
 		}
 	}
-	if job.Assignment.Priority == protocol.PriorityBestEffort && now < w.reservation.expiresAt &&
-		pinnedCount+w.reservation.slotCount > int(w.Slots) {
-		return true
+	return pinnedCount
+}
+
+// wouldPinReserve reports whether starting job would exceed its protocol.PinLimit, or pin the slots of
+// a reservation. Only the worker knows the jobs of all shards.
+func (w *Worker) wouldPinReserve(now protocol.Time, job *Job) bool {
+	limit := int(job.Assignment.PinLimit.Slots)
+	if limit == 0 {
+		return false
 	}
-	return pinnedCount > int(job.Assignment.PinLimit.Slots)
+	if job.Assignment.Priority == protocol.PriorityBestEffort {
+		if now < w.borrowedReservation.expiresAt {
+			limit -= w.borrowedReservation.slotCount
+		}
+		if now < w.reservation.expiresAt {
+			limit = min(limit, int(w.Slots)-w.reservation.slotCount)
+		}
+	}
+	return w.countPinnedSlots(now)+job.SlotCount > limit
 }

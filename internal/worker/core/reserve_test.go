@@ -32,3 +32,20 @@ func TestBorrowedJobIsPreemptedOnlyAfterItsMinRunTime(t *testing.T) {
 	f.advanceTime(time.Millisecond)
 	assert.Len(t, f.cancelled, 1)
 }
+
+func TestBorrowedJobOverItsPinLimitReservesItsSlotsUntilItStarts(t *testing.T) {
+	f := newFixture(core.NewDefaultLimits(), 8, 0)
+	withPinLimit := func(duration time.Duration) func(*protocol.Dispatch) {
+		return func(d *protocol.Dispatch) { d.Assignment.PinLimit = protocol.PinLimit{Slots: 4, Duration: duration} }
+	}
+	for ticket := range uint64(2) {
+		f.sendDispatch(ticket+1, withPriority(protocol.PriorityBestEffort), withPinLimit(time.Second))
+	}
+	f.sendDispatch(3, withPriority(protocol.PriorityBorrowed), withPinLimit(0), withRejectEarly,
+		func(d *protocol.Dispatch) { d.Size.Sequences = 3 })
+	f.sendDispatch(4, withPriority(protocol.PriorityBestEffort), withPinLimit(0))
+	assert.Equal(t, 2, f.worker.GetUsedSlots(), "job 4 waits for the reservation")
+	f.advanceTime(time.Second)
+	f.sendDispatch(5, withPriority(protocol.PriorityBestEffort), withPinLimit(0))
+	assert.Equal(t, 6, f.worker.GetUsedSlots(), "jobs 3 and 4 start once jobs 1 and 2 pin no slot")
+}

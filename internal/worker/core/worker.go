@@ -38,6 +38,8 @@ type Worker struct {
 	promptJob *Job
 	// reservation is for a job of several sequences that this worker has rejected.
 	reservation slotReservation
+	// borrowedReservation is for one that waits for slots within its protocol.PinLimit.
+	borrowedReservation slotReservation
 }
 
 // GetUsedSlots returns the count of occupied slots.
@@ -161,6 +163,7 @@ func (h *Host) startJob(now protocol.Time, job *Job, body []byte) {
 	worker.running[job.Assignment.Priority].pushBack(job)
 	worker.usedSlots += job.SlotCount
 	worker.startCount++
+	worker.releaseBorrowedReservation(job)
 	worker.recordPromptDelays(now, job)
 	h.Counters.Started++
 	h.timers.Schedule(&job.timer, job.deadline)
