@@ -31,6 +31,8 @@ type WorkerClient struct {
 	// predialAddresses is listAddresses at the workersVersion predialVersion.
 	predialAddresses []string
 	predialVersion   uint64
+	// hasFailed has the models with a failure report, and no protocol.ReportReached since.
+	hasFailed map[modelKey]bool
 
 	// The messages are reused, so that they are not allocated for each request.
 	dispatch protocol.Dispatch
@@ -43,6 +45,7 @@ type ticketOwner interface {
 	addWaiting(request *Request)
 	finishRequest(request *Request, reason EndReason)
 	reportAssignment(request *Request, kind protocol.ReportKind, outcome protocol.Outcome)
+	reportReached(request *Request)
 	shedUntil(key poolKey, until time.Duration)
 }
 
@@ -216,6 +219,7 @@ func (w *WorkerClient) sendDispatch(request *Request, body []byte) {
 	call.written = true
 	w.output.SendToWorker(call.link, protocol.FrameDispatch, &w.dispatch)
 	w.announceDeparture(request)
+	w.probeAfterFailure(request)
 }
 
 // handleCallFailure handles a call that has lost its link or could not get one.

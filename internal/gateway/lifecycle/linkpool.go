@@ -43,6 +43,8 @@ type Link struct {
 	inlineBytes int
 	// pendingPingCount Pings have no answer yet.
 	pendingPingCount int
+	// probedCall is the call whose probeAfterFailure has no answer yet, or 0.
+	probedCall uint64
 }
 
 func (l *Link) resetSilence(uptime time.Duration) {

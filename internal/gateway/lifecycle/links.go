@@ -91,6 +91,7 @@ func (w *WorkerClient) HandleWorkerPong(now time.Duration, link *Link) {
 	w.recordFrame(now, link)
 	link.pendingPingCount = max(link.pendingPingCount-1, 0)
 	link.confirmedCall = max(link.confirmedCall, link.pingedCall)
+	w.completeProbe(link)
 }
 
 func (w *WorkerClient) recordFrame(now time.Duration, link *Link) {

@@ -143,6 +143,7 @@ func New(config Config, output Output) *Machine {
 		environment: &m.environment,
 		machine:     m,
 		calls:       newHandleTable(),
+		hasFailed:   map[modelKey]bool{},
 		links:       newLinkPool(output, config.MaxWorkerLinks),
 	}
 	for _, address := range config.Guards {

@@ -376,6 +376,9 @@ func (m *Machine) reportAssignment(request *Request, kind protocol.ReportKind, o
 	if request.phase != phaseHolding || (call.hasReport && call.report.Kind == kind) {
 		return
 	}
+	if kind == protocol.ReportUndelivered || kind == protocol.ReportUnreachable {
+		m.Workers.hasFailed[request.getModelKey()] = true
+	}
 	outcome.FirstContentTime = request.firstContentTime
 	call.hasReport = true
 	call.report = protocol.Report{

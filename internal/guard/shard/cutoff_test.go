@@ -122,3 +122,14 @@ func TestDuplicatesOfOneFailedAssignmentMarkNoGatewayAsCutOff(t *testing.T) {
 	f.send(healthyGateway, protocol.ShardRequest{Reports: reports})
 	require.Equal(t, protocol.StateAssigned, f.admit(healthyGateway, "other").State)
 }
+
+func TestGatewayIsNotDeferredOnceATrialHasReachedItsWorker(t *testing.T) {
+	r := &cutOffRun{fixture: newFixture(t, 1000)}
+	r.offerRequests(1)
+	for len(r.reports) == 0 {
+		r.exchange()
+	}
+	r.reports[0].Kind = protocol.ReportReached
+	r.send(cutOffGateway, protocol.ShardRequest{Reports: r.reports})
+	require.Equal(t, protocol.StateAssigned, r.admit(cutOffGateway, "after the trial").State)
+}

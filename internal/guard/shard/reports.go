@@ -27,6 +27,8 @@ func (h *reportHandler) handleReport(from *session, report *protocol.Report) {
 	case protocol.ReportRejected:
 		from.recordDelivery(open.model)
 		h.unassignTicket(open, true)
+	case protocol.ReportReached:
+		from.recordDelivery(open.model)
 	default:
 		h.handleFailureReport(from, report, open)
 	}

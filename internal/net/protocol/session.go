@@ -200,6 +200,8 @@ const (
 	// ReportUnreachable says that the dispatch may have arrived, but the worker
 	// does not answer. The leader asks the worker; the gateway keeps redialing.
 	ReportUnreachable
+	// ReportReached says only that the worker answers the gateway.
+	ReportReached
 )
 
 // Report tells the leader what became of an assignment. It has no answer of its
