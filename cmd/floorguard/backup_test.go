@@ -102,6 +102,21 @@ func TestInconsistentDirectoryIsNotBackedUp(t *testing.T) {
 	}
 }
 
+func TestGuardWithoutAHostedShardIsNotBackedUp(t *testing.T) {
+	t.Parallel()
+	c, key := startDeployedCluster(t)
+	c.waitForGateways(key)
+	c.waitForDisk(c.getDataDirectory(2), 2)
+	copied := t.TempDir()
+	c.requireOffline("backup", "--data-dir", c.getDataDirectory(2), "--to", copied)
+	require.NoError(
+		t,
+		os.RemoveAll(filepath.Join(copied, "shard-0")),
+	) // A guard that lost its disk recovers the control group first.
+	_, err := runCommand(t, "backup", "--data-dir", copied, "--to", t.TempDir())
+	require.ErrorContains(t, err, "the guard hosts shard-0")
+}
+
 func TestInterruptedExportRepeatsNothing(t *testing.T) {
 	t.Parallel()
 	c := startDev(t, t.TempDir(), "--guards", "1", "--service-time-ms", "2")

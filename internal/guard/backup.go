@@ -42,7 +42,8 @@ func CreateBackup(ctx context.Context, source, target string) (_ []CopiedGroup, 
 		if err != nil {
 			return nil, err
 		}
-		mismatch := errors.Join(images.checkControlTime(), images.checkVoters(images.getCatalog()))
+		mismatch := errors.Join(images.checkControlTime(), images.checkVoters(images.getCatalog()),
+			images.checkHostedShards(identities[0].Self))
 		if mismatch == nil {
 			groups, err := images.write(ctx, target, identities[0])
 			return groups, errors.Join(err, images.close())

@@ -165,6 +165,17 @@ func (s imageSet) checkControlTime() error {
 	return nil
 }
 
+// checkHostedShards fails if the set lacks a running shard of which member is a replica.
+func (s imageSet) checkHostedShards(member protocol.MemberID) error {
+	for _, hosted := range s.getCatalog().Shards {
+		if group := hosted.ID.Group(); s[group] == nil && len(hosted.Pending) == 0 &&
+			slices.Contains(hosted.Replicas, member) {
+			return fmt.Errorf("the guard hosts %s, but has no log of it in which it votes", protocol.GetGroupName(group))
+		}
+	}
+	return nil
+}
+
 // checkVoters fails if a group has a voter that would not run its replica under current. It would never resume.
 func (s imageSet) checkVoters(current *catalog.Catalog) error {
 	for group, image := range s {
