@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/base/cputime"
 	"github.com/floorguard/floorguard/internal/learner/client"
 	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/tools/cputime"
 )
 
 const (

@@ -11,9 +11,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/floorguard/floorguard/internal/base/cputime"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/requestid"
-	"github.com/floorguard/floorguard/internal/tools/cputime"
 )
 
 var generationCount = flag.Int("generations", 32, "generations of 262,144 request IDs that each benchmark adds")

@@ -2,9 +2,11 @@ package guard
 
 import (
 	"crypto/sha256"
+	"runtime"
 	"sync"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/base/cputime"
 	"github.com/floorguard/floorguard/internal/base/wait"
 	"github.com/floorguard/floorguard/internal/guard/routing"
 )
@@ -29,14 +31,16 @@ func (n *Node) measureSpeed() {
 	input := make([]byte, speedWorkBytes)
 	for wait.SleepAligned(n.ctx, SuperviseInterval) {
 		for n.hasOpenTickets() && n.ctx.Err() == nil {
+			coreCount := time.Duration(min(runtime.GOMAXPROCS(0), runtime.NumCPU()))
 			for range SuperviseInterval / routing.SpeedSampleInterval {
-				start := time.Now()
+				start, startCPUTime := time.Now(), cputime.Get()
 				time.Sleep(routing.SpeedSampleInterval)
 				slept := time.Since(start)
 				digest := sha256.Sum256(input)
 				workTime := time.Since(start) - slept
 				copy(input, digest[:])
-				n.speed.useMeter(func(meter *routing.SpeedMeter) { meter.AddSample(slept, workTime) })
+				ownTime := (cputime.Get() - startCPUTime) / coreCount
+				n.speed.useMeter(func(meter *routing.SpeedMeter) { meter.AddSample(slept, workTime, ownTime) })
 			}
 		}
 	}

@@ -101,9 +101,9 @@ func TestRepeatedPausesCauseAHandoverAndOneDoesNot(t *testing.T) {
 	state := newLeadershipState(3, []uint64{100_000, 100_000, 100_000})
 	runAndPause := func(running, paused time.Duration) protocol.MemberID {
 		for range running / SpeedSampleInterval {
-			meter.AddSample(SpeedSampleInterval, 10*time.Microsecond)
+			meter.AddSample(SpeedSampleInterval, 10*time.Microsecond, 0)
 		}
-		meter.AddSample(paused, 10*time.Microsecond)
+		meter.AddSample(paused, 10*time.Microsecond, 0)
 		state.Speed = meter.GetSpeed()
 		state.Monotonic += running + paused
 		successor, _ := policy.ChooseSuccessor(state)
@@ -121,7 +121,7 @@ func TestGuardThatWasSlowAsLeaderReportsThatSpeedLongerEachTime(t *testing.T) {
 	var meter SpeedMeter
 	measure := func(slept time.Duration) {
 		for range 3 * speedPeriod / slept {
-			meter.AddSample(slept, 10*time.Microsecond)
+			meter.AddSample(slept, 10*time.Microsecond, 0)
 		}
 	}
 	now := time.Second
@@ -200,4 +200,45 @@ func TestUndoneLinkHandoverTriesTheNextVoterAndBacksOff(t *testing.T) {
 		}
 	}
 	assert.Equal(t, []protocol.MemberID{1, 3, 1, 3, 1, 3}, successors)
+}
+
+func TestOwnLoadIsNoLostTime(t *testing.T) {
+	const slept = 50 * time.Millisecond
+	for ownTime, expectedShare := range map[time.Duration]float64{slept: 0, slept / 2: 0.5, 0: 0.87} {
+		var meter SpeedMeter
+		for range 2 * speedPeriod / slept {
+			meter.AddSample(slept, 10*time.Microsecond, ownTime)
+		}
+		assert.InDelta(t, expectedShare, meter.GetSpeed().LostShare, 0.01)
+	}
+}
+
+func TestGuardThatIsSlowedByItsNewLeadershipKeepsIt(t *testing.T) {
+	var policy HandoverPolicy
+	state := newLeadershipState(3, []uint64{100, 100, 100})
+	fast, slow := Speed{WorkRate: 100}, Speed{WorkRate: 10, LostShare: 0.9}
+	handsOverWithin := func(duration time.Duration, speed Speed) bool {
+		state.Speed = speed
+		for end := state.Monotonic + duration; state.Monotonic < end; state.Monotonic += 100 * time.Millisecond {
+			if successor, _ := policy.ChooseSuccessor(state); successor != 0 {
+				state.Epoch++
+				state.Monotonic += time.Minute
+				return true
+			}
+		}
+		return false
+	}
+	assert.False(t, handsOverWithin(speedPeriod, fast))
+	assert.False(t, handsOverWithin(minSpeedLimitTime-time.Second, slow))
+	assert.True(t, handsOverWithin(time.Second, slow), "the suppression is bounded")
+
+	assert.True(t, handsOverWithin(speedPeriod, slow), "it was slow before it led")
+
+	assert.False(t, handsOverWithin(loadOnsetTime, fast))
+	assert.True(t, handsOverWithin(speedPeriod, slow), "it became slow later")
+
+	assert.False(t, handsOverWithin(speedPeriod, fast))
+	assert.False(t, handsOverWithin(time.Second, slow))
+	assert.False(t, handsOverWithin(loadRecoveryTime, fast))
+	assert.True(t, handsOverWithin(speedPeriod, slow), "it had recovered")
 }

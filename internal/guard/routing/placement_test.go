@@ -75,7 +75,7 @@ func (m *placementModel) runFor(duration time.Duration) {
 			runningShare := (1 - guard.stolenShare) * min(guard.coreCount*guard.speed/(float64(count)*m.load), 1)
 			slept := time.Duration(float64(SpeedSampleInterval+timerSlack) / runningShare * (1 + m.random.Float64()/10))
 			for range interval / slept {
-				guard.meter.AddSample(slept, time.Duration(float64(10*time.Microsecond)/guard.speed))
+				guard.meter.AddSample(slept, time.Duration(float64(10*time.Microsecond)/guard.speed), 0)
 			}
 		}
 		for index := range m.states {

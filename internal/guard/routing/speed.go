@@ -35,16 +35,16 @@ type Speed struct {
 	StealPercent int
 }
 
-type speedSample struct{ elapsed, lost, workTime time.Duration }
+type speedSample struct{ elapsed, lost, workTime, ownTime time.Duration }
 
 // SpeedMeter derives a Speed from samples. The zero value is ready.
 type SpeedMeter struct {
 	// StealPercent is the present one of the machine, which the caller sets.
 	StealPercent int
 
-	// samples are the fewest latest ones that cover speedPeriod. elapsed and lost are their sums.
-	samples       []speedSample
-	elapsed, lost time.Duration
+	// samples are the fewest latest ones that cover speedPeriod. elapsed, lost and ownTime are their sums.
+	samples                []speedSample
+	elapsed, lost, ownTime time.Duration
 
 	limit                 uint64
 	limitStealPercent     int
@@ -52,15 +52,19 @@ type SpeedMeter struct {
 }
 
 // AddSample takes how long a sleep of SpeedSampleInterval took, and then the fixed work.
-func (m *SpeedMeter) AddSample(slept, workTime time.Duration) {
+// ownTime is the CPU time that the process used meanwhile, divided by the cores that it may use.
+func (m *SpeedMeter) AddSample(slept, workTime, ownTime time.Duration) {
 	sample := speedSample{elapsed: min(slept, SpeedSampleInterval+maxLateness), workTime: max(workTime, 1)}
+	sample.ownTime = time.Duration(float64(ownTime) * float64(sample.elapsed) / float64(max(slept, 1)))
 	sample.lost = max(sample.elapsed-SpeedSampleInterval-timerSlack, 0)
 	m.samples = append(m.samples, sample)
 	m.elapsed += sample.elapsed
 	m.lost += sample.lost
+	m.ownTime += sample.ownTime
 	for m.elapsed-m.samples[0].elapsed >= speedPeriod {
 		m.elapsed -= m.samples[0].elapsed
 		m.lost -= m.samples[0].lost
+		m.ownTime -= m.samples[0].ownTime
 		m.samples = m.samples[1:]
 	}
 }
@@ -71,7 +75,8 @@ func (m *SpeedMeter) GetSpeed() Speed {
 		return Speed{}
 	}
 	fastest := slices.MinFunc(m.samples, func(a, b speedSample) int { return cmp.Compare(a.workTime, b.workTime) })
-	lostShare := m.lost.Seconds() / m.elapsed.Seconds()
+	// A sleep is also late behind the process's own goroutines. That load would move with the leadership.
+	lostShare := min(m.lost, max(m.elapsed-m.ownTime, 0)).Seconds() / m.elapsed.Seconds()
 	workRate := uint64(math.Ceil((1 - lostShare) / fastest.workTime.Seconds()))
 	return Speed{LostShare: lostShare, WorkRate: workRate, StealPercent: m.StealPercent}
 }

@@ -13,8 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/floorguard/floorguard/internal/base/cputime"
 	"github.com/floorguard/floorguard/internal/storage/replication"
-	"github.com/floorguard/floorguard/internal/tools/cputime"
 	"github.com/floorguard/floorguard/internal/tools/quantile"
 )
 

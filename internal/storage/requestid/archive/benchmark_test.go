@@ -17,9 +17,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
+	"github.com/floorguard/floorguard/internal/base/cputime"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/requestid"
-	"github.com/floorguard/floorguard/internal/tools/cputime"
 )
 
 var generationCount = flag.Int("generations", 32, "generations of 262,144 request IDs that each benchmark adds")

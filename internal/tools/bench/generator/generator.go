@@ -15,13 +15,13 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/base/cputime"
 	"github.com/floorguard/floorguard/internal/base/wait"
 	"github.com/floorguard/floorguard/internal/net/eventloop"
 	"github.com/floorguard/floorguard/internal/testing/eventqueue"
 	"github.com/floorguard/floorguard/internal/tools/bench/scenario"
 	"github.com/floorguard/floorguard/internal/tools/bench/workload"
 	"github.com/floorguard/floorguard/internal/tools/checker/history"
-	"github.com/floorguard/floorguard/internal/tools/cputime"
 )
 
 const (

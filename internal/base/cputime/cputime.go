@@ -1,4 +1,4 @@
-// Package cputime reads the CPU time of the calling process, for load generators and benchmarks.
+// Package cputime reads the CPU time of the calling process.
 package cputime
 
 import (
