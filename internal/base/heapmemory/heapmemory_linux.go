@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"strings"
@@ -27,6 +28,9 @@ const (
 	minBusyHeapBytes = 64 << 20
 	headroomBytes    = 256 << 20
 	populateInterval = 100 * time.Millisecond
+	// Populating the headroom can take 1 s of CPU time, just when a backlog has grown the heap. With fewer than
+	// minHeadroomCores, a guard would lack that time for the backlog.
+	minHeadroomCores = 4
 	// populateStepBytes is one huge page, because the call delays the process's calls of mmap.
 	populateStepBytes = 2 << 20
 )
@@ -35,7 +39,7 @@ const (
 type addressRange struct{ start, length uintptr }
 
 // PrepareHeap requests huge pages for the heap, and keeps memory resident ahead of its growth until ctx ends.
-// Call it once, at the start of the process. GODEBUG=disablethp=1 turns both off.
+// Call it once, at the start of the process and after setting GOMAXPROCS. GODEBUG=disablethp=1 turns both off.
 func PrepareHeap(ctx context.Context) error {
 	if strings.Contains(os.Getenv("GODEBUG"), "disablethp=1") {
 		return nil
@@ -48,7 +52,9 @@ func PrepareHeap(ctx context.Context) error {
 		memoryBytes = min(memoryBytes, groupBytes)
 	}
 	heap := reserveRange(int(min(memoryBytes/memoryDivisor, maxRangeBytes)))
-	go heap.maintainHeadroom(ctx)
+	if runtime.GOMAXPROCS(0) >= minHeadroomCores {
+		go heap.maintainHeadroom(ctx)
+	}
 	// The other modes either use huge pages without advice, or never.
 	if mode, _ := os.ReadFile(hugePageModePath); strings.Contains(string(mode), "[madvise]") {
 		return heap.adviseKernel(unix.MADV_HUGEPAGE)

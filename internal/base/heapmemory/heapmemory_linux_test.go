@@ -43,6 +43,7 @@ func TestOnlyABusyHeapGetsHeadroom(t *testing.T) {
 	if err := (addressRange{}).adviseKernel(unix.MADV_POPULATE_WRITE); err != nil {
 		t.Skipf("the kernel lacks MADV_POPULATE_WRITE: %v", err)
 	}
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(minHeadroomCores))
 	initialBytes := readResidentBytes(t)
 	require.NoError(t, PrepareHeap(t.Context()))
 	time.Sleep(3 * populateInterval)
