@@ -109,7 +109,9 @@ type Request struct {
 	session         *session
 	previous, next  *Request
 	phase           phase
-	quota           *quota // nil unless the request counts in one
+	quota           *quota        // nil unless the request counts in one
+	floorCounter    *floorCounter // likewise
+	isSurplus       bool
 	lookup          lookupState
 	inWaiting       bool
 	abandoned       bool
