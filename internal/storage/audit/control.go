@@ -78,7 +78,7 @@ func (h *controlHistory) extend(ctx context.Context, segments []Segment) error {
 	if len(h.changes) > 0 && h.changes[0].Time == 0 { // The first entry is equal on all replicas, so it has no time.
 		h.changes[0].Time = h.firstTime
 	}
-	if len(unread) > 0 {
+	if len(unread) > 0 || h.segments == nil { // The segment of an empty log has MayContinue too.
 		h.segments = segments
 	}
 	return nil

@@ -5,6 +5,7 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"sort"
@@ -40,6 +41,8 @@ type Source interface {
 	Verify(ctx context.Context, group uint32) ([]Verification, error)
 	// ReadPrunedTickets returns those of a shard. It omits what it cannot read.
 	ReadPrunedTickets(ctx context.Context, group uint32) PrunedTickets
+	// ReadPrunedGateways returns those of each copy of a shard. It omits what it cannot read.
+	ReadPrunedGateways(ctx context.Context, group uint32) []PrunedGateways
 }
 
 // Log is a fixed prefix of every group's history.
@@ -156,6 +159,10 @@ func (f *filter) containsWindow(window protocol.Window) bool {
 
 // selectShards returns the shards that can hold records of tenant, or all for tenant 0.
 func (l *Log) selectShards(tenant protocol.TenantID) ([]protocol.ShardID, error) {
+	if len(l.shards) == 0 && mayContinue(l.control.segments) {
+		return nil, errors.New("this copy of the control log has no shard yet: " +
+			"pass --cluster, or the --data-dir of a guard that is not recovering")
+	}
 	var selected []protocol.ShardID
 	latest := l.control.catalog
 	for index, segments := range l.shards {

@@ -13,6 +13,7 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/audit/audittest"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/record"
+	"github.com/floorguard/floorguard/internal/storage/wal/waltest"
 )
 
 func TestRangeEndNeedsEverySelectedLog(t *testing.T) {
@@ -55,4 +56,16 @@ func TestRangeEndNeedsNoShardThatWasAddedLater(t *testing.T) {
 	log := openDirectories(t, directory)
 	require.NoError(t, log.CheckRangeEnd(t.Context(), audit.Query{To: getTime(30).UTC()}))
 	require.ErrorContains(t, log.CheckRangeEnd(t.Context(), audit.Query{To: getTime(50).UTC()}), "shard-1 has no entry")
+}
+
+func TestEmptyControlLogGivesNoBillOrReport(t *testing.T) {
+	directory, query := t.TempDir(), audit.Query{To: getTime(30).UTC()}
+	waltest.WriteLog(t, filepath.Join(directory, "control"), protocol.ControlGroup, nil, nil)
+	log := openDirectories(t, directory)
+	_, err := log.ComputeUsage(t.Context(), query)
+	require.ErrorContains(t, err, "has no shard yet")
+	_, err = log.ComputeReport(t.Context(), query)
+	require.ErrorContains(t, err, "has no shard yet")
+	require.ErrorContains(t, log.CheckRangeEnd(t.Context(), query), "has no shard yet")
+	require.ErrorContains(t, log.CheckRangeEnd(t.Context(), audit.Query{}), "has no shard yet")
 }

@@ -3,12 +3,14 @@ package audit
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"maps"
 	"os"
 	"path/filepath"
 
 	"github.com/floorguard/floorguard/internal/base/atomicfile"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/audit/coverage"
 	"github.com/floorguard/floorguard/internal/storage/record"
 	"github.com/floorguard/floorguard/internal/storage/wal"
 )
@@ -27,20 +29,16 @@ type PrunedTickets map[protocol.DecisionID]protocol.TenantID
 func (d Directories) ReadPrunedTickets(_ context.Context, group uint32) PrunedTickets {
 	tickets := PrunedTickets{}
 	for _, directory := range d {
-		data, err := os.ReadFile(filepath.Join(directory, protocol.GetGroupName(group), prunedTicketsName))
-		if err != nil {
-			continue
-		}
 		var stored PrunedTickets
-		content, err := DecodeEntryRange(data)
-		if err == nil && len(content.Entries) == 1 && json.Unmarshal(content.Entries[0].Data, &stored) == nil {
+		if readPrunedFile(filepath.Join(directory, protocol.GetGroupName(group), prunedTicketsName), &stored) {
 			maps.Copy(tickets, stored)
 		}
 	}
 	return tickets
 }
 
-// pruneShard is wal.Prune, followed by an update of the shard's PrunedTickets from the archive's copies.
+// pruneShard is wal.Prune, followed by an update of the shard's PrunedTickets and PrunedGateways from the
+// archive's copies.
 func pruneShard(ctx context.Context, dataDirectory, archiveDirectory string, group uint32) (int, error) {
 	name := protocol.GetGroupName(group)
 	path, archivePath := filepath.Join(dataDirectory, name), filepath.Join(archiveDirectory, name)
@@ -56,15 +54,23 @@ func pruneShard(ctx context.Context, dataDirectory, archiveDirectory string, gro
 		segments := convertSegments(archive.Segments)
 		segments = segments[findSegment(segments, before.Start.Index+1):findSegment(segments, after.Start.Index+1)]
 		tickets := Directories{dataDirectory}.ReadPrunedTickets(ctx, group)
-		if err = tickets.applySegments(ctx, group, segments); err == nil {
-			err = tickets.writeFile(filepath.Join(path, prunedTicketsName), after.Start.Index)
+		gateways := &gatewayRecords{tracker: coverage.NewTracker()}
+		if err = tickets.applySegments(ctx, group, segments, gateways); err == nil {
+			err = errors.Join(writePrunedFile(filepath.Join(path, prunedTicketsName), after.Start.Index, tickets),
+				extendPrunedGateways(ctx, path, segments, gateways.tracker))
 		}
 	}
 	return removedCount, err
 }
 
-func (p PrunedTickets) applySegments(ctx context.Context, group uint32, segments []Segment) error {
-	s := &scan{filter: filter{from: minTime, to: maxTime}}
+func (p PrunedTickets) applySegments(
+	ctx context.Context,
+	group uint32,
+	segments []Segment,
+	gateways *gatewayRecords,
+) error {
+	s := &scan{filter: filter{from: minTime, to: maxTime}, onEntry: func(*entry) {}}
+	var emptyRange filter
 	var decoder record.Decoder
 	var events []event
 	for entries, err := range readSegments(ctx, segments, 1) {
@@ -80,6 +86,7 @@ func (p PrunedTickets) applySegments(ctx context.Context, group uint32, segments
 				return err
 			}
 			for index := range events {
+				gateways.addEvent(&events[index], source.header.Time.Window(), &emptyRange)
 				switch next := &events[index]; next.kind {
 				case eventAdmit:
 					p[next.id] = next.tenant
@@ -93,8 +100,18 @@ func (p PrunedTickets) applySegments(ctx context.Context, group uint32, segments
 	return nil
 }
 
-func (p PrunedTickets) writeFile(path string, prunedIndex uint64) error {
-	data, err := json.Marshal(p)
+// readPrunedFile reports whether it has decoded the value of writePrunedFile into target.
+func readPrunedFile(path string, target any) bool {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return false
+	}
+	content, err := DecodeEntryRange(data)
+	return err == nil && len(content.Entries) == 1 && json.Unmarshal(content.Entries[0].Data, target) == nil
+}
+
+func writePrunedFile(path string, prunedIndex uint64, value any) error {
+	data, err := json.Marshal(value)
 	if err != nil {
 		return err
 	}

@@ -160,10 +160,8 @@ func (l *Log) ComputeReport(ctx context.Context, query Query) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, shard := range s.shards {
-		if err := b.addUnscannedGateways(ctx, shard); err != nil {
-			return nil, err
-		}
+	if err := b.completeCoverage(ctx); err != nil {
+		return nil, err
 	}
 	b.addOpenTickets()
 	b.markIncomplete()

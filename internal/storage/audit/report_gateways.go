@@ -9,6 +9,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/audit/coverage"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/record"
 	"github.com/floorguard/floorguard/internal/storage/wal"
 )
@@ -22,6 +23,56 @@ type gatewayRecords struct {
 	// sheds and lateResponses are those of the report's range.
 	sheds         []protocol.Shed
 	lateResponses []protocol.LateResponses
+}
+
+// completeCoverage adds the gateways that the scan has not shown to each selected shard's tracker.
+func (b *reportBuilder) completeCoverage(ctx context.Context) error {
+	// A shard has no record of a gateway that was cut off before the shard was added. The first shard has.
+	const firstShard protocol.ShardID = 0
+	history, shards := b.log.control, b.shards
+	addedShards := slices.DeleteFunc(slices.Clone(shards), func(shard protocol.ShardID) bool {
+		return history.getShardStartTime(shard) <= history.getShardStartTime(firstShard)
+	})
+	isAddedInScan := func(shard protocol.ShardID) bool {
+		startTime := history.getShardStartTime(shard)
+		return startTime >= b.start && startTime < b.to
+	}
+	if slices.ContainsFunc(addedShards, isAddedInScan) && !slices.Contains(shards, firstShard) {
+		b.coverage[firstShard.Group()] = coverage.NewTracker()
+		shards = append(slices.Clip(shards), firstShard)
+	}
+	for _, shard := range shards {
+		if err := b.addUnscannedGateways(ctx, shard); err != nil {
+			return err
+		}
+		if err := b.addPrunedGateways(ctx, shard); err != nil {
+			return err
+		}
+	}
+	if !slices.Contains(shards, firstShard) {
+		return nil
+	}
+	for _, shard := range addedShards {
+		tracker := b.coverage[shard.Group()]
+		for _, gap := range b.coverage[firstShard.Group()].ListSilences(tracker) {
+			tracker.AddGap(gap)
+		}
+		if b.log.shards[firstShard] == nil {
+			tracker.AddGap(coverage.Range{Last: history.getShardStartTime(shard).Window() + coverage.MaxSilentWindows})
+		}
+	}
+	return nil
+}
+
+// getShardStartTime returns when the replicas of shard were first all created, or maxTime if they are not yet.
+func (h *controlHistory) getShardStartTime(shard protocol.ShardID) protocol.Time {
+	isCreated := func(other catalog.Shard) bool { return other.ID == shard && len(other.Pending) == 0 }
+	for _, change := range h.changes {
+		if slices.ContainsFunc(change.Shards, isCreated) {
+			return change.Time
+		}
+	}
+	return maxTime
 }
 
 // addUnscannedGateways adds the records of shard after the scan, and before it as far as a predecessor is unknown.

@@ -10,6 +10,7 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/audit"
 	"github.com/floorguard/floorguard/internal/storage/audit/audittest"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/record"
 	"github.com/floorguard/floorguard/internal/storage/wal"
 	"github.com/floorguard/floorguard/internal/testing/knownbug"
@@ -211,4 +212,29 @@ func TestReportIgnoresDamageOutsideItsScan(t *testing.T) {
 	require.True(t, report.Contracts[0].Incomplete)
 	_, err = computeWindowReport(t, directory, 5000)
 	require.ErrorIs(t, err, wal.ErrCorrupt)
+}
+
+func TestShardAddedDuringAGatewaysSilenceMarksItsRows(t *testing.T) {
+	const addOffset = 5
+	for _, isFinal := range []bool{false, true} {
+		history := audittest.NewHistory(1, 1, 1, 5)
+		history.Shards[0].AppendEntry(getTime(1), &record.Gateway{Incarnation: protocol.Incarnation(2).WithNameTag("b")},
+			&record.Counts{Counts: protocol.Counts{From: audittest.Start, Through: audittest.Start, Final: isFinal}})
+		history.AppendChange(&catalog.Change{
+			Time: getTime(addOffset), Shards: []catalog.Shard{{ID: 1}},
+			Tenants: []catalog.Tenant{{ID: 1, Name: "tenant-1", Shard: 1}},
+		})
+		history.Shards = append(history.Shards, audittest.NewHistory(1, 0, 0).Shards[0])
+		for index, shard := range history.Shards {
+			counts := protocol.Counts{From: audittest.Start + protocol.Window(index*addOffset), Through: audittest.Start + 19}
+			shard.AppendEntry(getTime(20), gatewayRecord, &record.Counts{Counts: counts})
+		}
+		log := openHistory(t, history)
+		for _, tenant := range []string{"", "tenant-1"} { // The tenant does not select shard 0.
+			query := audit.Query{From: getTime(10).UTC(), To: getTime(11).UTC(), Tenant: tenant}
+			report, err := log.ComputeReport(t.Context(), query)
+			require.NoError(t, err)
+			require.Equal(t, !isFinal, report.Contracts[0].Incomplete, "tenant %q", tenant)
+		}
+	}
 }

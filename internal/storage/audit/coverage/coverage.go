@@ -25,6 +25,7 @@ func (r Range) isEmpty() bool { return r.Last < r.First }
 
 // gatewayState is what one shard's log tells of a gateway incarnation.
 type gatewayState struct {
+	id protocol.Incarnation
 	// counted are the windows of its complete Counts records, which have no gaps.
 	counted  Range
 	lastSeen protocol.Window
@@ -59,7 +60,7 @@ func (c *Tracker) ObserveTime(now, rangeEnd protocol.Time) {
 func (c *Tracker) ObserveGateway(id protocol.Incarnation, now protocol.Window) {
 	state := c.gateways[id]
 	if state == nil {
-		state = &gatewayState{counted: Range{now, now - 1}, nameTag: id.GetNameTag()}
+		state = &gatewayState{id: id, counted: Range{now, now - 1}, nameTag: id.GetNameTag()}
 		c.gateways[id] = state
 	}
 	state.lastSeen = now
@@ -81,6 +82,9 @@ func (c *Tracker) AddCounts(id protocol.Incarnation, counts *protocol.Counts) {
 		state.counted.Last, state.final = max(state.counted.Last, counts.Through), counts.Final
 	}
 }
+
+// AddGap takes windows whose counts may be missing for a reason that no record shows.
+func (c *Tracker) AddGap(gap Range) { c.uncounted = append(c.uncounted, gap) }
 
 // AwaitsCounts reports whether a gateway that is cut off may still keep counts of the range.
 func (c *Tracker) AwaitsCounts() bool { return c.activeWindowsAfter < MaxDelayWindows }
@@ -124,18 +128,26 @@ func (s *gatewayState) isReplacedBy(other *gatewayState) bool {
 // gateway of the same name starts, or without one after MaxSilentWindows. Another gateway's start does not
 // show that the silent one has stopped shedding.
 func (c *Tracker) ListGaps(bounds Range) []Range {
-	byStart := slices.SortedFunc(
-		maps.Values(c.gateways),
-		func(a, b *gatewayState) int { return cmp.Compare(a.counted.First, b.counted.First) },
-	)
 	gaps := slices.Clone(c.uncounted)
 	uncounted := bounds.First
-	for _, state := range byStart {
+	for _, state := range c.sortByStart() {
 		gaps = append(gaps, Range{uncounted, state.counted.First - 1})
 		uncounted = max(uncounted, state.counted.Last+1)
 	}
 	gaps = append(gaps, Range{uncounted, math.MaxInt64})
+	return ClipRanges(append(gaps, c.ListSilences(nil)...), bounds)
+}
 
+func (c *Tracker) sortByStart() []*gatewayState {
+	return slices.SortedFunc(
+		maps.Values(c.gateways),
+		func(a, b *gatewayState) int { return cmp.Compare(a.counted.First, b.counted.First) },
+	)
+}
+
+// ListSilences returns the gaps of ListGaps' second kind, without those of the gateways of excluded, which may be nil.
+func (c *Tracker) ListSilences(excluded *Tracker) (gaps []Range) {
+	byStart := c.sortByStart()
 	silent := slices.DeleteFunc(slices.Clone(byStart), func(state *gatewayState) bool { return state.final })
 	slices.SortFunc(silent, func(a, b *gatewayState) int {
 		return cmp.Or(cmp.Compare(a.lastSeen, b.lastSeen), cmp.Compare(a.counted.Last, b.counted.Last))
@@ -146,12 +158,49 @@ func (c *Tracker) ListGaps(bounds Range) []Range {
 			gap.Last = byStart[index].counted.First
 			byStart = slices.Delete(byStart, index, index+1)
 		}
-		gaps = append(gaps, gap)
+		if excluded == nil || excluded.gateways[state.id] == nil {
+			gaps = append(gaps, gap)
+		}
 	}
-	for index, gap := range gaps {
-		gaps[index] = Range{max(gap.First, bounds.First), min(gap.Last, bounds.Last)}
+	return gaps
+}
+
+// ClipRanges returns the non-empty parts of ranges within bounds. It modifies ranges.
+func ClipRanges(ranges []Range, bounds Range) []Range {
+	for index, next := range ranges {
+		ranges[index] = Range{max(next.First, bounds.First), min(next.Last, bounds.Last)}
 	}
-	return slices.DeleteFunc(gaps, Range.isEmpty)
+	return slices.DeleteFunc(ranges, Range.isEmpty)
+}
+
+// Gateway is the stored form of what a Tracker knows of one incarnation.
+type Gateway struct {
+	Incarnation    protocol.Incarnation `json:"incarnation"`
+	CountedFrom    protocol.Window      `json:"counted_from"`
+	CountedThrough protocol.Window      `json:"counted_through"`
+	LastSeen       protocol.Window      `json:"last_seen"`
+	IsFinal        bool                 `json:"final"`
+}
+
+// ListGateways returns all gateways, in order of their start.
+func (c *Tracker) ListGateways() (gateways []Gateway) {
+	for _, state := range c.sortByStart() {
+		gateways = append(gateways, Gateway{state.id, state.counted.First, state.counted.Last, state.lastSeen, state.final})
+	}
+	return gateways
+}
+
+// MergeGateways is Merge for those of gateways whose LastSeen is in lastSeen.
+func (c *Tracker) MergeGateways(gateways []Gateway, lastSeen Range) {
+	other := NewTracker()
+	for _, gateway := range gateways {
+		if id := gateway.Incarnation; gateway.LastSeen >= lastSeen.First && gateway.LastSeen <= lastSeen.Last {
+			other.ObserveGateway(id, gateway.LastSeen)
+			other.gateways[id].counted = Range{gateway.CountedFrom, gateway.CountedThrough}
+			other.gateways[id].final = gateway.IsFinal
+		}
+	}
+	c.Merge(other)
 }
 
 // RestoreGateway takes a gateway from a snapshot of the ledger. A snapshot does not say whether it stopped in order.

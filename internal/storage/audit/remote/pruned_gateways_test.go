@@ -1,0 +1,57 @@
+package remote_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/audit"
+	"github.com/floorguard/floorguard/internal/storage/audit/audittest"
+	"github.com/floorguard/floorguard/internal/storage/record"
+)
+
+func TestReportAfterTwoPrunesMarksOnlyASilentGateway(t *testing.T) {
+	const start, segmentBytes = audittest.Start, 50_000
+	for _, isFinal := range []bool{false, true} {
+		history, directory, prefix, archive := audittest.NewHistory(1, 1, 1, 5), t.TempDir(), t.TempDir(), t.TempDir()
+		appendCounts := func(gateway protocol.Incarnation, window protocol.Window, isFinal bool) {
+			history.Shards[0].AppendEntry((window + 1).Start(), &record.Gateway{Incarnation: gateway},
+				&record.Counts{Counts: protocol.Counts{From: window, Through: window, Final: isFinal}})
+		}
+		appendCounts(protocol.Incarnation(2).WithNameTag("cut-off"), start, isFinal)
+		for offset := range protocol.Window(500) {
+			appendCounts(1, start+offset, false)
+			if offset == 5 || offset == 10 {
+				padding := &record.LearnerMode{Reason: string(make([]byte, segmentBytes))}
+				history.Shards[0].AppendEntry((start + offset + 1).Start(), padding)
+			}
+			if offset == 6 {
+				history.Write(t, prefix, segmentBytes)
+			}
+		}
+		appendCounts(protocol.Incarnation(3).WithNameTag("cut-off"), start+499, false)
+		history.Write(t, directory, segmentBytes)
+		for _, source := range []string{prefix, directory} {
+			_, err := audit.Archive(t.Context(), source, archive)
+			require.NoError(t, err)
+			removedCount, err := audit.Prune(t.Context(), directory, archive)
+			require.NoError(t, err)
+			require.Equal(t, 1, removedCount)
+		}
+
+		log, err := audit.Open(t.Context(), newSource(t, newGuard(t, directory, true)))
+		require.NoError(t, err)
+		isIncomplete := func(offset protocol.Window) bool {
+			query := audit.Query{From: (start + offset).Start().UTC(), To: (start + offset + 1).Start().UTC()}
+			report, err := log.ComputeReport(t.Context(), query)
+			require.NoError(t, err)
+			return report.Contracts[0].Incomplete
+		}
+		require.Equal(t, []bool{!isFinal, !isFinal}, []bool{isIncomplete(20), isIncomplete(400)})
+		require.NoError(t, os.Truncate(filepath.Join(directory, "shard-0", "pruned-gateways"), 10))
+		require.Equal(t, []bool{true, false}, []bool{isIncomplete(20), isIncomplete(400)})
+	}
+}
