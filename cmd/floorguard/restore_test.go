@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/floorguard/floorguard/internal/cli/clusterfile"
@@ -266,6 +267,11 @@ func TestRestoreWithoutGatewaySuspendsKeys(t *testing.T) {
 	}
 	require.True(t, c.waitUntilServing().Restore.APIKeysSuspended)
 	require.Equal(t, http.StatusServiceUnavailable, c.sendCompletions(key.Secret, "suspended", 1)[0].status)
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		report, err := c.runCommand("report", "--json", "--tenant", "acme")
+		require.NoError(collect, err)
+		require.EqualValues(collect, 1, gjson.Get(report, "contracts.0.floor_unknown").Int())
+	}, waitTimeout, pollInterval, "the report must count the refusal")
 	require.Contains(t, c.requireSuccess("key", "list"), "suspended")
 	c.token = token.Secret
 	c.requireFailure("token recover", "restore", "acknowledge")

@@ -118,8 +118,10 @@ func (x *exchange) serveMethod(isAllowed bool, allow string, serve func(*exchang
 	}
 	scheme, secret, _ := bytes.Cut(x.conn.GetHeader().Peek(fasthttp.HeaderAuthorization), []byte(" "))
 	key := x.view.catalog.Authenticate(bytes.TrimSpace(secret))
-	if key == nil && x.view.catalog.FindSuspendedKey(bytes.TrimSpace(secret)) != nil {
-		return errKeySuspended
+	if key == nil {
+		if suspended := x.view.catalog.FindSuspendedKey(bytes.TrimSpace(secret)); suspended != nil {
+			return x.refuseSuspendedKey(suspended.Tenant)
+		}
 	}
 	if key == nil || key.Tenant == 0 || x.view.catalog.GetTenant(key.Tenant).Deleted ||
 		!bytes.EqualFold(scheme, []byte("Bearer")) {
@@ -130,6 +132,17 @@ func (x *exchange) serveMethod(isAllowed bool, allow string, serve func(*exchang
 	x.account = x.view.accounts[key.Tenant-1]
 	x.conn.SetAccount(&x.account.Account)
 	return serve(x)
+}
+
+// refuseSuspendedKey counts an inference request as unconfirmed: its body is not read, and its key may have been
+// revoked after the backup. tenant is 0 for an admin token.
+func (x *exchange) refuseSuspendedKey(tenant protocol.TenantID) *apiError {
+	if g := x.gateway; tenant != 0 && x.conn.GetHeader().IsPost() {
+		shed := protocol.Shed{Tenant: tenant, Cause: protocol.CodeGuardUnavailable, MayBeDuplicate: true}
+		g.machine.CountShed(g.lock(), shed)
+		g.mutex.Unlock()
+	}
+	return errKeySuspended
 }
 
 // requireFreshCatalog returns failure, which was drawn from the catalog, unless the catalog is too old to justify it.

@@ -74,6 +74,7 @@ func (m *Machine) distributeUncounted() {
 	for _, s := range m.sessions {
 		s.counter.uncounted.Extend(span)
 	}
+	m.uncountedAfterCatalog.Extend(span)
 	m.uncounted = nil
 }
 

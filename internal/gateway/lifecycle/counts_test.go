@@ -154,3 +154,26 @@ func TestCountsListARequestWhoseClientLeftAfterTheDeadline(t *testing.T) {
 		}
 	}
 }
+
+func TestUncountedRefusalsReachAShardThatAStaleCatalogLacked(t *testing.T) {
+	for _, isStale := range []bool{true, false} {
+		h := newHarness(t, 1, RouteAuto)
+		window := h.GetClusterTime(h.time).Window()
+		h.RecordUncounted(h.time)
+		h.distributeUncounted()
+		expected := []protocol.WindowSpan{{First: window, Last: window}, {First: window, Last: window}}
+		if !isStale {
+			h.runFor(3 * time.Second)
+			expected = expected[:1]
+		}
+		h.publish(catalog.Change{Shards: []catalog.Shard{{ID: 1}}})
+		h.runFor(3 * time.Second)
+		var spans []protocol.WindowSpan
+		for _, counts := range h.takeItems().Counts {
+			if counts.Uncounted != (protocol.WindowSpan{}) {
+				spans = append(spans, counts.Uncounted)
+			}
+		}
+		require.Equal(t, expected, spans)
+	}
+}

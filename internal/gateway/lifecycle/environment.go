@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/base/clock"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
@@ -26,6 +27,9 @@ type environment struct {
 	// guardFrameAt is the uptime of the last reply, pong or catalog from any guard.
 	guardFrameAt time.Duration
 	sessions     []*session // by shard
+	// uncountedAfterCatalog keeps the windows of RecordUncounted until the catalog has passed them,
+	// for the shards that it may lack.
+	uncountedAfterCatalog protocol.WindowSpan
 }
 
 func (e *environment) setTime(now time.Duration) {

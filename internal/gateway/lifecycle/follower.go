@@ -103,9 +103,13 @@ func (g *GuardClient) HandleCatalog(now time.Duration, guard *Guard, change *cat
 	if len(g.sessions) < len(g.catalog.Shards) {
 		for shard := len(g.sessions); shard < len(g.catalog.Shards); shard++ {
 			g.sessions = append(g.sessions, newSession(protocol.ShardID(shard)))
+			g.sessions[shard].counter.uncounted = g.uncountedAfterCatalog
 			g.routes.leaders = append(g.routes.leaders, protocol.Leader{})
 		}
 		g.pingAllGuards() // for the new shards' leaders
+	}
+	if g.catalog.Time.Window() > g.uncountedAfterCatalog.Last {
+		g.uncountedAfterCatalog = protocol.WindowSpan{}
 	}
 	g.reconcileMembers()
 }
