@@ -27,7 +27,11 @@ type raftLog struct {
 	sealedIndex   uint64
 	unsealedBytes int64         // cost of the delivered entries after sealedIndex
 	unsealedSince time.Duration // when the first application entry among them was delivered
+	unsealedTerm  uint64        // of that entry
 	hasUnsealed   bool
+	// termChangedAt is when the first entry of a later term was delivered, if hasTermChanged.
+	termChangedAt  time.Duration
+	hasTermChanged bool
 }
 
 // InitialState implements raft.Storage. The library calls it only when it starts.
@@ -78,16 +82,25 @@ func (l *raftLog) markDelivered(now time.Duration, entry wal.Entry) {
 		l.markSealed(entry.Index)
 	} else if entry.Kind == wal.KindApplication && !l.hasUnsealed {
 		l.hasUnsealed = true
-		l.unsealedSince = now
+		l.unsealedSince, l.unsealedTerm = now, entry.Term
+	} else if l.hasUnsealed && !l.hasTermChanged && entry.Term != l.unsealedTerm {
+		l.hasTermChanged, l.termChangedAt = true, now
 	}
 }
 
 func (l *raftLog) markSealed(index uint64) {
 	l.sealedIndex = index
 	l.unsealedBytes = 0
-	l.hasUnsealed = false
+	l.hasUnsealed, l.hasTermChanged = false, false
 }
 
+// inheritedAgeDivisor limits the time after a change of term to this fraction of Tuning.SegmentAge. A new leader does
+// not know the age of earlier entries, which it may have delivered after a restart or a partition.
+const inheritedAgeDivisor = 9
+
 func (l *raftLog) isSealDue(now time.Duration, tuning *Tuning) bool {
+	if l.hasTermChanged && now-l.termChangedAt >= tuning.SegmentAge/inheritedAgeDivisor {
+		return true
+	}
 	return l.unsealedBytes >= tuning.SegmentBytes || (l.hasUnsealed && now-l.unsealedSince >= tuning.SegmentAge)
 }

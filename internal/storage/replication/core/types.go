@@ -34,7 +34,7 @@ type Tuning struct {
 	// leadership. Commits do not wait for that disk meanwhile. Default 250 ms.
 	DiskStallTimeout time.Duration
 	// SegmentBytes and SegmentAge are the size and age at which a segment is sealed.
-	// Defaults: 32 MiB and 10 minutes.
+	// Defaults: 32 MiB and 9 minutes. A change of leader can add a ninth of SegmentAge.
 	SegmentBytes int64
 	SegmentAge   time.Duration
 }
@@ -45,7 +45,7 @@ func (t Tuning) applyDefaults() Tuning {
 	t.MaxSilence = max(t.MinSilence, cmp.Or(t.MaxSilence, 40*t.HeartbeatInterval))
 	t.DiskStallTimeout = cmp.Or(t.DiskStallTimeout, 250*time.Millisecond)
 	t.SegmentBytes = cmp.Or(t.SegmentBytes, DefaultSegmentBytes)
-	t.SegmentAge = cmp.Or(t.SegmentAge, 10*time.Minute)
+	t.SegmentAge = cmp.Or(t.SegmentAge, 9*time.Minute)
 	return t
 }
 
