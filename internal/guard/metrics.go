@@ -87,6 +87,9 @@ func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 			w.writeGauge("disk_free_bytes", "Free space of the data directory.", float64(status.DiskFreeBytes))
 		} else if host := n.getShard(protocol.ShardID(number - 1)); host != nil {
 			if counts := n.GetShardStats(host.id); counts != nil {
+				if first := summaries[0]; first != nil && counts.Silences.HasInheritedGap(first.Silences, n.Now().Window()) {
+					counts.IsIncomplete = true
+				}
 				n.collectShard(w, name, counts)
 				summaries[host.id] = counts
 			}
@@ -224,6 +227,7 @@ func (n *Node) collectContracts(w metricWriter, summaries map[protocol.ShardID]*
 			key := contractKey{contract.Tenant, contract.Model}
 			sum := sums[key]
 			sum.Totals.FloorMissed += contract.Totals.FloorMissed
+			sum.Totals.FloorUnknown += contract.Totals.FloorUnknown
 			sum.Totals.Conforming += contract.Totals.Conforming
 			sum.Totals.DeadlineMissed += contract.Totals.DeadlineMissed
 			sum.Overdue += contract.Overdue

@@ -42,6 +42,8 @@ type ShardActivity struct {
 	// Gaps holds the first and the last window of each range in which counts are missing.
 	Gaps      [][2]protocol.Window `json:"gaps"`
 	Contracts []ContractActivity   `json:"contracts"`
+	// Silences is set only in the answer to another guard.
+	Silences stats.Silences `json:"silences,omitzero"`
 }
 
 // ContractActivity is a contract's windows with at least one request.
@@ -101,6 +103,7 @@ func (s *server) getActivity(ctx context.Context, r *request) (any, error) {
 			entry.ID = int(shard.ID)
 			entry.Leader = leader.Name
 			entry.Time = s.node.Now().UTC()
+			entry.Silences = counts.GetSilences(now)
 			entry.MinuteLatency = counts.GetMinuteLatency(now).Buckets[:]
 			for _, gap := range counts.ListGaps(activity.FirstWindow, now) {
 				entry.Gaps = append(entry.Gaps, [2]protocol.Window{gap.First, gap.Last})
@@ -142,7 +145,25 @@ func (s *server) getActivity(ctx context.Context, r *request) (any, error) {
 		})
 	}
 	calls.Wait()
+	activity.addInheritedGaps()
 	return activity, nil
+}
+
+// addInheritedGaps replaces each shard's Silences with the gaps that it inherits from shard 0.
+func (a *Activity) addInheritedGaps() {
+	var firstShard stats.Silences
+	if index := slices.IndexFunc(a.Shards, func(shard ShardActivity) bool { return shard.ID == 0 }); index >= 0 {
+		firstShard = a.Shards[index].Silences
+	}
+	for index := range a.Shards {
+		shard := &a.Shards[index]
+		if shard.ID != 0 {
+			for _, gap := range shard.Silences.ListInheritedGaps(firstShard, a.FirstWindow) {
+				shard.Gaps = append(shard.Gaps, [2]protocol.Window{gap.First, gap.Last})
+			}
+		}
+		shard.Silences = stats.Silences{}
+	}
 }
 
 func sumCounts(counts []uint64) (total uint64) {

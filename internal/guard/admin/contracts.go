@@ -51,7 +51,9 @@ func (c *WindowCounts) add(other *WindowCounts) {
 func lacksCounts(current *catalog.Catalog, tenant *catalog.Tenant, shardReports []replicaReport) bool {
 	return slices.ContainsFunc(current.ListOwners(tenant), func(owner catalog.Owner) bool {
 		isRecent := owner.State < catalog.OwnerSealed || owner.LastWindow > current.Time.Window()-stats.MinuteWindowCount
-		return isRecent && (!shardReports[owner.Shard].HasCounts || shardReports[owner.Shard].IsIncomplete)
+		report := &shardReports[owner.Shard]
+		return isRecent && (!report.HasCounts || report.IsIncomplete ||
+			report.Silences.HasInheritedGap(shardReports[0].Silences, current.Time.Window()))
 	})
 }
 

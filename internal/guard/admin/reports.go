@@ -8,6 +8,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/guard"
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
+	"github.com/floorguard/floorguard/internal/guard/stats"
 	learnerclient "github.com/floorguard/floorguard/internal/learner/client"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
@@ -41,6 +42,7 @@ type replicaReport struct {
 	Learners                []learnerclient.LinkState
 	Workers                 []dispatch.WorkerState
 	HasCounts, IsIncomplete bool
+	Silences                stats.Silences
 	// DrainedWorkers, in ascending order, are those that the leader knows to be drained.
 	DrainedWorkers []protocol.WorkerID
 	// Contracts omits those without a request and, in a summary, those without a miss.
@@ -123,7 +125,7 @@ func (s *server) addShardCounts(
 	report.Learners = s.node.ListLearners(shard)
 	report.HasCounts = true
 	report.Load = newShardLoad(counts.DecisionRates, s.node.GetShardUtilization(shard))
-	report.IsIncomplete = counts.IsIncomplete
+	report.IsIncomplete, report.Silences = counts.IsIncomplete, counts.Silences
 	for index := range counts.Contracts {
 		if contract := buildContractReport(&counts.Contracts[index]); !isSummary || len(contract.Misses) > 0 {
 			report.Contracts = append(report.Contracts, contract)

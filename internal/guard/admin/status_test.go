@@ -5,7 +5,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/floorguard/floorguard/internal/guard/stats"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/audit/coverage"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/replication"
 	"github.com/floorguard/floorguard/internal/storage/replication/core"
@@ -70,4 +72,18 @@ func TestUnreportedAssignmentsAreNotZero(t *testing.T) {
 
 	oldCatalog := buildTestStatus(current, func(report *replicaReport) { report.DrainedWorkers = nil })
 	assert.True(t, oldCatalog.Workers[0].AssignedIncomplete, "a leader that lacks the drain may still assign")
+}
+
+func TestNewShardLacksTheCountsOfASilentGateway(t *testing.T) {
+	firstShard := stats.Silences{FirstWindow: 1, Gaps: []coverage.Range{{First: 100, Last: 297}}}
+	newShard := stats.Silences{FirstWindow: 110}
+	current, tenant := &catalog.Catalog{Time: protocol.Window(300).Start()}, &catalog.Tenant{ID: 1, Shard: 1}
+	reports := []replicaReport{{HasCounts: true}, {HasCounts: true, Silences: newShard}}
+	assert.False(t, lacksCounts(current, tenant, reports))
+	reports[0].Silences = firstShard
+	assert.True(t, lacksCounts(current, tenant, reports))
+
+	activity := Activity{FirstWindow: 200, Shards: []ShardActivity{{ID: 1, Silences: newShard}, {Silences: firstShard}}}
+	activity.addInheritedGaps()
+	assert.Equal(t, []ShardActivity{{ID: 1, Gaps: [][2]protocol.Window{{200, 297}}}, {}}, activity.Shards)
 }

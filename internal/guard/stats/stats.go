@@ -23,7 +23,8 @@ const codeCount = int(protocol.CodeCount)
 type Counts struct {
 	// These count by the window of arrival. Offered includes the requests that gateways shed.
 	Offered, Assured, BestEffort, FloorMissed uint64
-	// FloorUnknown is the most that attempts which may be duplicates add to FloorMissed.
+	// FloorUnknown is the most that shed attempts add to FloorMissed, if they may be duplicates or the
+	// admissions of their window are unknown.
 	FloorUnknown uint64
 	// The others count by the window of the outcome, so that a request of any length is in a recent one.
 	// Ended, LatencySum and LatencyMax describe the assured tickets, failed ones included.
@@ -33,8 +34,8 @@ type Counts struct {
 	Conforming, DeadlineMissed uint64
 	// HasUnknownModel is set if Offered includes shed requests that may have been for another model.
 	HasUnknownModel bool
-	// HasUnconfirmed is set if Offered omits shed attempts that may be duplicates, or DeadlineMissed may omit
-	// late responses.
+	// HasUnconfirmed is set if Offered omits shed attempts that may be duplicates, FloorMissed may omit shed
+	// requests, or DeadlineMissed may omit late responses.
 	HasUnconfirmed bool
 }
 
@@ -90,9 +91,11 @@ type latencyWindow struct {
 // Collector counts the records that one replica applies. It needs Reset before any other call.
 type Collector struct {
 	Totals
-	// StartTime is when the process started. Earlier entries, which it applies again, are not in ContractTotals:
-	// the rise of a counter would raise an alert.
+	// StartTime is when the process started. Earlier entries, which it applies again, are in no counter of
+	// requests: its rise would show them as new, or raise an alert.
 	StartTime protocol.Time
+	// replayedTotals takes the place of Totals for those entries, and is never read.
+	replayedTotals Totals
 	// accounts has nil for an account that had no request under a contract.
 	accounts  []*account
 	latencies [WindowCount]latencyWindow
@@ -250,16 +253,25 @@ func (c *Collector) addTotals(state *ledger.Ledger, owner *account, added Contra
 	}
 }
 
+// selectTotals returns the Totals that count the requests of state's current entry.
+func (c *Collector) selectTotals(state *ledger.Ledger) *Totals {
+	if state.Time < c.StartTime {
+		return &c.replayedTotals
+	}
+	return &c.Totals
+}
+
 func (c *Collector) countDecision(state *ledger.Ledger, decision *record.Decision) {
+	totals := c.selectTotals(state)
 	if decision.Proposal.Present {
-		c.Proposed++
-		c.Overrides[min(decision.Override, protocol.OverrideCount-1)]++
+		totals.Proposed++
+		totals.Overrides[min(decision.Override, protocol.OverrideCount-1)]++
 	}
 	isAdmitted := decision.Cause == protocol.CodeNone
 	if isAdmitted {
-		c.Admitted[decision.Class]++
+		totals.Admitted[decision.Class]++
 	} else {
-		c.Refused[decision.Cause]++
+		totals.Refused[decision.Cause]++
 	}
 	attempt := &decision.Attempt
 	index, found := state.FindAccount(attempt.Tenant, attempt.Model)
@@ -291,14 +303,15 @@ func (c *Collector) countDecision(state *ledger.Ledger, decision *record.Decisio
 }
 
 func (c *Collector) countOutcome(state *ledger.Ledger, ticket *ledger.Ticket, outcome *protocol.Outcome) {
-	c.Outcomes[min(int(outcome.Cause), codeCount-1)]++
+	totals := c.selectTotals(state)
+	totals.Outcomes[min(int(outcome.Cause), codeCount-1)]++
 	if ticket.Stream {
 		delete(c.lateStreams, ticket.ID)
 	}
 	now := state.Time.Window()
 	latency := outcome.GetLatency(ticket.Arrival, state.Time)
 	if outcome.Cause == protocol.CodeNone {
-		c.Latency[ticket.Class].add(latency)
+		totals.Latency[ticket.Class].add(latency)
 		recent := &c.latencies[uint64(now)%WindowCount]
 		if recent.window != now {
 			*recent = latencyWindow{window: now}
@@ -345,7 +358,7 @@ func (c *Collector) addGatewayCounts(state *ledger.Ledger, counts *protocol.Coun
 		c.countLateResponses(state, &late)
 	}
 	for _, shed := range counts.Shed {
-		c.Shed[min(int(shed.Cause), codeCount-1)] += uint64(shed.Count)
+		c.selectTotals(state).Shed[min(int(shed.Cause), codeCount-1)] += uint64(shed.Count)
 		if shed.Model != 0 || !shed.MayBeInFloor() {
 			c.countShed(state, &shed, shed.Model)
 			continue
@@ -390,10 +403,19 @@ func (c *Collector) countShed(state *ledger.Ledger, shed *protocol.Shed, model p
 	counts := owner.getWindow(shed.Window, contract)
 	offeredCount, added := shed.GetCounts()
 	isEvicted := counts != &owner.windows[uint64(shed.Window)%WindowCount]
-	if shed.Window < c.firstWindow || isEvicted { // counts lacks the window's admissions.
+	if shed.Window < c.firstWindow || isEvicted || hasOtherOwner(state, shed.Tenant, shed.Window) {
+		// counts may lack admissions of the window.
 		added = protocol.FloorCounts{Unconfirmed: added.Eligible + added.Unconfirmed}
 	}
 	c.addOffered(state, owner, counts, contract, offeredCount, added)
-	counts.HasUnconfirmed = counts.HasUnconfirmed || shed.MayBeDuplicate
+	counts.HasUnconfirmed = counts.HasUnconfirmed || shed.MayBeDuplicate || added.Unconfirmed > 0
 	counts.HasUnknownModel = counts.HasUnknownModel || shed.Model == 0
+}
+
+// hasOtherOwner reports whether another shard may have decided requests of tenant that arrived in window.
+// A gateway with a stale catalog logs its counts on the tenant's former shard.
+func hasOtherOwner(state *ledger.Ledger, tenant protocol.TenantID, window protocol.Window) bool {
+	return slices.ContainsFunc(state.Ownerships.GetOwners(tenant), func(owner catalog.Owner) bool {
+		return owner.Shard != state.Shard && (owner.State < catalog.OwnerSealed || window <= owner.LastWindow)
+	})
 }

@@ -304,3 +304,59 @@ func TestContractThatMissesEveryDeadlineIsNeverHealthy(t *testing.T) {
 		}
 	})
 }
+
+func TestRequestsBeforeTheProcessStartAreInNoCounter(t *testing.T) {
+	r := newReplica(t)
+	r.counts.StartTime = (start + 2).Start()
+	r.endTicket(r.startTicket(false), protocol.Outcome{})
+	openTicket := r.startTicket(false)
+	r.advance(time.Second, newShed(start, 1, 7))
+	require.Equal(t, stats.Totals{OpenTickets: 1}, r.summarize().Totals)
+
+	r.advance(time.Second, newShed(start+1, 1, 2))
+	r.endTicket(openTicket, protocol.Outcome{})
+	r.startTicket(false)
+	totals := r.summarize().Totals
+	require.Equal(t, []uint64{1, 1, 2}, []uint64{
+		totals.Admitted[protocol.Assured], totals.Outcomes[protocol.CodeNone], totals.Shed[protocol.CodeGuardUnavailable],
+	})
+}
+
+func TestShedInAWindowOfAnotherShardIsNoMissedFloor(t *testing.T) {
+	for name, test := range map[string]struct {
+		owners   []catalog.Owner
+		expected stats.ContractTotals
+	}{
+		"former owner": {
+			[]catalog.Owner{{State: catalog.OwnerSealed, LastWindow: start - 1}, {Sequence: 1, Shard: 1}},
+			stats.ContractTotals{FloorUnknown: 3},
+		},
+		"before the move here": {
+			[]catalog.Owner{{Shard: 1, State: catalog.OwnerSealed, LastWindow: start}, {Sequence: 1}},
+			stats.ContractTotals{FloorUnknown: 3},
+		},
+		"after the move here": {
+			[]catalog.Owner{{Shard: 1, State: catalog.OwnerSealed, LastWindow: start - 1}, {Sequence: 1}},
+			stats.ContractTotals{FloorMissed: 3},
+		},
+	} {
+		r := newReplica(t)
+		r.state.Ownerships = catalog.Ownerships{{Tenant: 1, Owners: test.owners}}
+		r.advance(time.Second, newShed(start, 1, 3))
+		require.Equal(t, test.expected, r.getSettledTotals(), name)
+		require.Equal(t, test.expected.FloorUnknown > 0, r.getContract().LastMinute.HasUnconfirmed, name)
+	}
+}
+
+func TestNewShardInheritsOnlyAnEarlierSilence(t *testing.T) {
+	r := newReplica(t)
+	r.advance(20 * time.Second)
+	earlyShard, newShard := stats.Silences{FirstWindow: start + 5}, stats.Silences{FirstWindow: start + 25}
+	hasGap := func(shard stats.Silences, offset protocol.Window) bool {
+		return shard.HasInheritedGap(r.counts.GetSilences(start+offset), start+offset)
+	}
+	require.False(t, hasGap(newShard, 21), "the gateway's counts are not yet due")
+	require.True(t, hasGap(newShard, 200))
+	require.False(t, hasGap(earlyShard, 200), "the shard has the gateway's records")
+	require.False(t, hasGap(newShard, 400))
+}

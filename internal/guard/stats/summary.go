@@ -26,6 +26,7 @@ type Summary struct {
 	Contracts []Contract
 	// IsIncomplete is set if the last minute lacks a gateway's counts, or began before this replica's snapshot.
 	IsIncomplete bool
+	Silences     Silences
 	// DecisionRates has the recent decisions per second of each tenant that had any.
 	DecisionRates map[protocol.TenantID]float64
 }
@@ -72,6 +73,7 @@ func (c *Counts) add(other *Counts) {
 func (c *Collector) Summarize(state *ledger.Ledger, now protocol.Window) *Summary {
 	first := now - MinuteWindowCount + 1
 	summary := &Summary{Totals: c.Totals, IsIncomplete: len(c.ListGaps(first, now)) > 0}
+	summary.Silences = c.GetSilences(now)
 	summary.DecisionRates = c.rates.getRates(state, max(state.Time, now.Start()))
 	contracts := make([]Contract, len(state.GetAccounts()))
 	c.countOpenTickets(state, contracts)

@@ -1,0 +1,39 @@
+package stats
+
+import (
+	"slices"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/audit/coverage"
+)
+
+// Silences lets a new shard take over the gaps of a gateway that was cut off before it could log a record there.
+type Silences struct {
+	// FirstWindow is that in which the shard's earliest gateway started, or math.MaxInt64 without one.
+	FirstWindow protocol.Window
+	// Gaps are the recent ones that follow a gateway's last counts, each from its start.
+	Gaps []coverage.Range
+}
+
+// GetSilences returns the shard's Silences while window now is open.
+func (c *Collector) GetSilences(now protocol.Window) Silences {
+	gaps := coverage.ClipRanges(c.coverage.ListSilences(nil), coverage.Range{Last: now - CountingLag})
+	isOld := func(gap coverage.Range) bool { return gap.Last < now-WindowCount }
+	return Silences{c.coverage.GetFirstWindow(), slices.DeleteFunc(gaps, isOld)}
+}
+
+// ListInheritedGaps returns the parts, from window first on, of those gaps of firstShard that began before s had a
+// gateway. firstShard is that of shard 0, which every gateway knows.
+func (s Silences) ListInheritedGaps(firstShard Silences, first protocol.Window) (gaps []coverage.Range) {
+	for _, gap := range firstShard.Gaps {
+		if gap.First-CountingLag <= s.FirstWindow && gap.Last >= first {
+			gaps = append(gaps, coverage.Range{First: max(gap.First, first), Last: gap.Last})
+		}
+	}
+	return gaps
+}
+
+// HasInheritedGap reports whether ListInheritedGaps has a window of the minute that ends with window now.
+func (s Silences) HasInheritedGap(firstShard Silences, now protocol.Window) bool {
+	return len(s.ListInheritedGaps(firstShard, now-MinuteWindowCount+1)) > 0
+}
