@@ -1,6 +1,7 @@
 package audit_test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,7 +14,6 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/audit/audittest"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/record"
-	"github.com/floorguard/floorguard/internal/storage/wal/waltest"
 )
 
 func TestRangeEndNeedsEverySelectedLog(t *testing.T) {
@@ -58,11 +58,18 @@ func TestRangeEndNeedsNoShardThatWasAddedLater(t *testing.T) {
 	require.ErrorContains(t, log.CheckRangeEnd(t.Context(), audit.Query{To: getTime(50).UTC()}), "shard-1 has no entry")
 }
 
+// emptySource is the directory of a guard that has lost its disk and has not yet received an entry.
+type emptySource struct{ audit.Directories }
+
+func (emptySource) ListSegments(context.Context, uint32) ([]audit.Segment, error) {
+	return []audit.Segment{{FirstIndex: 1, MayContinue: true}}, nil
+}
+
 func TestEmptyControlLogGivesNoBillOrReport(t *testing.T) {
-	directory, query := t.TempDir(), audit.Query{To: getTime(30).UTC()}
-	waltest.WriteLog(t, filepath.Join(directory, "control"), protocol.ControlGroup, nil, nil)
-	log := openDirectories(t, directory)
-	_, err := log.ComputeUsage(t.Context(), query)
+	log, err := audit.Open(t.Context(), emptySource{})
+	require.NoError(t, err)
+	query := audit.Query{To: getTime(30).UTC()}
+	_, err = log.ComputeUsage(t.Context(), query)
 	require.ErrorContains(t, err, "has no shard yet")
 	_, err = log.ComputeReport(t.Context(), query)
 	require.ErrorContains(t, err, "has no shard yet")
