@@ -16,12 +16,13 @@ import (
 
 // A change has the earliest format that holds its fields.
 const (
-	formatVersion         = 1
-	silencesFormatVersion = 2
-	suspectsFormatVersion = 3
-	restoreFormatVersion  = 4 // adds Restore, Ownerships, ChecksReservations, 8 predecessors and PrefillTokenTime
-	fencingFormatVersion  = 5 // adds the fencing tokens, Worker.ResultRetention and Worker.Predecessors
-	latestFormatVersion   = 6 // adds HeldSlots, TenantIDsEpoch, and key IDs of over 32 bits
+	formatVersion          = 1
+	silencesFormatVersion  = 2
+	suspectsFormatVersion  = 3
+	restoreFormatVersion   = 4 // adds Restore, Ownerships, ChecksReservations, 8 predecessors and PrefillTokenTime
+	fencingFormatVersion   = 5 // adds the fencing tokens, Worker.ResultRetention and Worker.Predecessors
+	heldSlotsFormatVersion = 6 // adds HeldSlots, and key IDs of over 32 bits
+	latestFormatVersion    = 7 // adds TenantIDsEpoch
 )
 
 // Change is one control log entry. Each list holds the new values of the
@@ -73,8 +74,10 @@ type Change struct {
 // Code implements codec.Codable.
 func (h *Change) Code(c *codec.Coder) {
 	version := uint8(formatVersion)
-	if len(h.HeldSlots) > 0 || h.TenantIDsEpoch != 0 || h.getMaxKeyID() > math.MaxUint32 {
+	if h.TenantIDsEpoch != 0 {
 		version = latestFormatVersion
+	} else if len(h.HeldSlots) > 0 || h.getMaxKeyID() > math.MaxUint32 {
+		version = heldSlotsFormatVersion
 	} else if len(h.FencingTokens)+len(h.SubjectTokens) > 0 ||
 		slices.ContainsFunc(h.Workers, Worker.needsRetentionFormat) {
 		version = fencingFormatVersion
@@ -138,11 +141,15 @@ func (h *Change) Code(c *codec.Coder) {
 	} else if c.IsDecoding() {
 		h.FencingTokens, h.SubjectTokens = nil, nil
 	}
-	if version >= latestFormatVersion {
+	if version >= heldSlotsFormatVersion {
 		codec.Slice(c, &h.HeldSlots)
+	} else if c.IsDecoding() {
+		h.HeldSlots = nil
+	}
+	if version >= latestFormatVersion {
 		codec.Uint(c, &h.TenantIDsEpoch)
 	} else if c.IsDecoding() {
-		h.HeldSlots, h.TenantIDsEpoch = nil, 0
+		h.TenantIDsEpoch = 0
 	}
 }
 

@@ -1,0 +1,25 @@
+package catalog_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/net/codec"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
+)
+
+func TestFormat6HasNoTenantIDsEpoch(t *testing.T) {
+	expected := catalog.Change{Actor: 1 << 32}
+	stored := append([]byte{6, 0, 0, 0, 0, 0x80, 0x80, 0x80, 0x80, 0x10}, make([]byte, 25)...)
+	require.Equal(t, stored, codec.Append(nil, &expected))
+
+	var decoded catalog.Change
+	encoded := codec.Append(nil, &catalog.Change{TenantIDsEpoch: 3})
+	require.EqualValues(t, 7, encoded[0])
+	require.NoError(t, codec.Decode(encoded, &decoded))
+	require.EqualValues(t, 3, decoded.TenantIDsEpoch)
+	require.NoError(t, codec.Decode(stored, &decoded))
+	require.Equal(t, expected.Actor, decoded.Actor)
+	require.Zero(t, decoded.TenantIDsEpoch)
+}
