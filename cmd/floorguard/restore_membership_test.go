@@ -89,6 +89,21 @@ func TestShardFromBeforeARemovalRestoresWithALaterControlLog(t *testing.T) {
 	}
 }
 
+// The control log of a removed guard ends before the change that completes the removal.
+func TestShardFromBeforeARemovalRestoresWithTheRemovedGuardsBackup(t *testing.T) {
+	t.Parallel()
+	c, key := startDeployedCluster(t)
+	early, late := c.backUpSecondGuard(0), t.TempDir()
+	c.addGuard(4)
+	c.requireSuccess("member", "remove", "guard-3")
+	c.requireOffline("backup", "--data-dir", c.getDataDirectory(3), "--to", late)
+	c.restoreGuards([]int{1, 2, 3, 4}, key, "--from", early, "--from", late)
+	c.waitForShardReplicas("guard-1", "guard-2")
+	c.requireSuccess("member", "remove", "guard-3")
+	c.requireSuccess("member", "add", "guard-4", "--groups", "shard-0")
+	c.waitForShardReplicas("guard-1", "guard-2", "guard-4")
+}
+
 // guard-1 resumes the control group, and has the shard's log from before its replica moved to guard-4.
 func TestGuardsRestoreAShardFromBothSidesOfAMove(t *testing.T) {
 	t.Parallel()

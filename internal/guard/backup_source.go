@@ -189,15 +189,17 @@ func (s imageSet) checkVoters(current *catalog.Catalog) error {
 	return nil
 }
 
-// dropRemovedVoters omits from each shard's voters the members that current has removed, if a quorum remains.
+// dropRemovedVoters omits from each shard's voters the members that have left it in current, if a quorum remains.
 // The shard resumes without them.
 func (s imageSet) dropRemovedVoters(current *catalog.Catalog) {
 	for group, image := range s {
+		if group == protocol.ControlGroup {
+			continue
+		}
 		remaining := slices.DeleteFunc(slices.Clone(image.voters), func(id protocol.MemberID) bool {
-			member := current.GetMember(id)
-			return member != nil && member.Removed
+			return current.HasLeftShard(protocol.ShardID(group-1), id)
 		})
-		if group != protocol.ControlGroup && 2*len(remaining) > len(image.voters) {
+		if 2*len(remaining) > len(image.voters) {
 			image.voters = remaining
 		}
 	}

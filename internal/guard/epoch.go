@@ -88,8 +88,9 @@ func (l *shardLeadership) buildResumption(
 func (l *shardLeadership) removeAbsentReplicas(group *replication.Group) {
 	n := l.host.node
 	isAbsent := func(id protocol.MemberID, isVoter bool) bool {
-		member := n.GetCatalog().GetMember(id)
-		return member != nil && (member.Removed || !isVoter && !slices.Contains(n.listReplicas(l.host.id.Group()), id))
+		current := n.GetCatalog()
+		return current.HasLeftShard(l.host.id, id) ||
+			current.GetMember(id) != nil && !isVoter && !slices.Contains(n.listReplicas(l.host.id.Group()), id)
 	}
 	for wait.Sleep(l.ctx, SuperviseInterval) {
 		replicas := group.GetStatus().Replicas

@@ -77,12 +77,20 @@ func (r *ShardResumption) Code(c *codec.Coder) {
 	codec.SliceFunc(c, &r.Voters, codec.Uint[protocol.MemberID])
 }
 
-// ListRestoredReplicas returns the replicas of shard once it continues from a log with voters: those that are still
-// members. Current replicas keep their order.
+// HasLeftShard reports whether the removal of member id from the cluster has passed shard. A restore must not return
+// the replica to it: even if the removal is incomplete, it may no longer receive the catalog.
+func (c *Catalog) HasLeftShard(shard protocol.ShardID, id protocol.MemberID) bool {
+	member := c.GetMember(id)
+	return member != nil &&
+		(member.Removed || member.Leaving && int(shard) < len(c.Shards) && !slices.Contains(c.Shards[shard].Replicas, id))
+}
+
+// ListRestoredReplicas returns the replicas of shard once it continues from a log with voters: those that have not
+// left. Current replicas keep their order.
 func (c *Catalog) ListRestoredReplicas(shard *Shard, voters []protocol.MemberID) (replicas []protocol.MemberID) {
 	for _, id := range slices.Concat(shard.Replicas, voters) {
-		member := c.GetMember(id)
-		if member != nil && !member.Removed && slices.Contains(voters, id) && !slices.Contains(replicas, id) {
+		isMember := c.GetMember(id) != nil && !c.HasLeftShard(shard.ID, id)
+		if isMember && slices.Contains(voters, id) && !slices.Contains(replicas, id) {
 			replicas = append(replicas, id)
 		}
 	}
