@@ -74,7 +74,7 @@ func checkArchive(ctx context.Context, dataDirectory, archiveDirectory string) (
 // listControlAfterGaps merges both control logs from their last gap on. wal.Archive checks the gaps.
 func listControlAfterGaps(ctx context.Context, dataDirectory, archiveDirectory string) ([]Segment, error) {
 	directories := Directories{archiveDirectory, dataDirectory}
-	return directories.listSegmentsWith(ctx, protocol.ControlGroup, wal.OpenReaderAfterGaps)
+	return directories.ListSegmentsAfterGaps(ctx, protocol.ControlGroup)
 }
 
 func archiveClusterID(dataDirectory, archiveDirectory string) error {
@@ -113,7 +113,7 @@ func Archive(ctx context.Context, dataDirectory, archiveDirectory string) (copie
 	return copiedCount, archiveClusterID(dataDirectory, archiveDirectory)
 }
 
-// ArchivePruned starts an archive with the segments that a restored data directory had pruned. It takes them
+// ArchivePruned starts an archive with the segments that a restored data directory had pruned or lost. It takes them
 // from oldDirectory, the archive of the history that the restore replaced.
 func ArchivePruned(
 	ctx context.Context,
@@ -123,11 +123,16 @@ func ArchivePruned(
 	if err != nil {
 		return 0, err
 	}
-	for _, group := range groups[1:] {
+	for _, group := range groups {
 		name := protocol.GetGroupName(group)
-		count, err := wal.ArchivePruned(ctx, filepath.Join(dataDirectory, name), filepath.Join(oldDirectory, name),
-			filepath.Join(archiveDirectory, name))
+		path, oldPath := filepath.Join(dataDirectory, name), filepath.Join(oldDirectory, name)
+		archivePath := filepath.Join(archiveDirectory, name)
+		count, err := wal.ArchivePruned(ctx, path, oldPath, archivePath)
 		copiedCount += count
+		if err == nil {
+			count, err = wal.ArchiveLost(ctx, path, oldPath, archivePath)
+			copiedCount += count
+		}
 		if err != nil {
 			return copiedCount, fmt.Errorf("%s: %w", name, err)
 		}

@@ -48,7 +48,7 @@ func (h *controlHistory) getLastIndex() uint64 {
 // extend applies the entries of segments that are not yet applied.
 func (h *controlHistory) extend(ctx context.Context, segments []Segment) error {
 	if len(segments) == 0 || segments[0].FirstIndex > 1 {
-		return errors.New("the start of the control log is missing")
+		return errors.New("the start of the control log is missing, or a segment of it is lost: pass its --archive")
 	}
 	h.followingGap = segments[len(segments)-1].FollowingGap
 	applied := h.getLastIndex()

@@ -46,6 +46,11 @@ func (d Directories) ListSegments(ctx context.Context, group uint32) ([]Segment,
 		return d.listSegmentsWith(ctx, group, wal.OpenReaderWithLostGaps)
 	}
 	// checkNotPruned refuses a query that needs an earlier entry.
+	return d.ListSegmentsAfterGaps(ctx, group)
+}
+
+// ListSegmentsAfterGaps returns the segments of group that follow its last missing range.
+func (d Directories) ListSegmentsAfterGaps(ctx context.Context, group uint32) ([]Segment, error) {
 	return d.listSegmentsWith(ctx, group, wal.OpenReaderAfterGaps)
 }
 

@@ -70,3 +70,23 @@ func (s *scan) selectRunBeforeGap(ctx context.Context, shard protocol.ShardID) b
 	}
 	return false
 }
+
+// checkOpenTickets fails if the scan has ended at a lost range of a shard while a selected ticket of it was open.
+func (s *scan) checkOpenTickets() error {
+	for _, shard := range s.shards {
+		segments, join := s.log.shards[shard], s.joins[shard.Group()]
+		if join == nil || segments[len(segments)-1].FollowingGap == nil {
+			continue
+		}
+		firstArrival := maxTime
+		for ticket := range join.open.all() {
+			firstArrival = min(firstArrival, ticket.arrival)
+		}
+		if firstArrival < maxTime {
+			return fmt.Errorf("%s of %s are lost, and may have outcomes of the range's tickets: "+
+				"pass an --archive that has them, or a --to of %s or earlier", segments[len(segments)-1].FollowingGap,
+				protocol.GetGroupName(shard.Group()), formatTime(firstArrival.Window().Start()))
+		}
+	}
+	return nil
+}

@@ -2,7 +2,6 @@ package audit_test
 
 import (
 	"io"
-	"os"
 	"path/filepath"
 	"testing"
 
@@ -14,7 +13,6 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/audit/audittest"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/record"
-	"github.com/floorguard/floorguard/internal/storage/wal"
 	"github.com/floorguard/floorguard/internal/storage/wal/waltest"
 	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
@@ -40,16 +38,7 @@ func writeSegmentPerTicket(t *testing.T) string {
 }
 
 func loseSegment(t *testing.T, data string, group uint32, position int) {
-	path := filepath.Join(data, protocol.GetGroupName(group))
-	reader, err := wal.OpenReader(path)
-	require.NoError(t, err)
-	require.NoError(t, os.Remove(reader.Segments[position].Path))
-	store, _, err := wal.Open(t.Context(), wal.Options{Directory: path, Group: group, Member: 1})
-	require.NoError(t, err)
-	gaps, err := store.ListGaps()
-	require.NoError(t, err)
-	require.NoError(t, store.RecordLostRanges(t.Context(), gaps))
-	require.NoError(t, store.Close())
+	waltest.LoseSegment(t, filepath.Join(data, protocol.GetGroupName(group)), group, position)
 }
 
 func TestLostRangeIsNeverAnEmptyPeriod(t *testing.T) {
@@ -93,6 +82,50 @@ func TestLostRangeIsNeverAnEmptyPeriod(t *testing.T) {
 			checkQueries(archive)
 			checkQueries(archive, data)
 		})
+	}
+}
+
+func TestTicketThatIsOpenAtALostRangeFailsItsQueries(t *testing.T) {
+	history, data := audittest.NewHistory(1, 2, 1), t.TempDir()
+	shard, arrival := history.Shards[0], getTime(1)
+	shard.AppendEntry(arrival, gatewayRecord, newDecision(1, 1, protocol.BestEffort, "", arrival), newAssign(1))
+	shard.AppendEntry(getTime(30), gatewayRecord)
+	count := len(shard.Entries)
+	shard.AppendEntry(getTime(40), gatewayRecord)
+	shard.AppendEntry(getTime(50), newCompletion(1))
+	waltest.WriteLog(t, filepath.Join(data, "control"), 0, nil, [][]byte{codec.Append(nil, history.Catalog.Snapshot())})
+	waltest.WriteLog(t, filepath.Join(data, "shard-0"), 1,
+		[][][]byte{shard.Entries[:count], shard.Entries[count : count+1], shard.Entries[count+1:]}, nil)
+	loseSegment(t, data, 1, 1)
+
+	log, query := openDirectories(t, data), audit.Query{To: getTime(2).UTC()}
+	_, err := log.ComputeUsage(t.Context(), query)
+	require.ErrorContains(t, err, "of shard-0 are lost")
+	_, err = log.ComputeReport(t.Context(), query)
+	require.ErrorContains(t, err, "of shard-0 are lost")
+	for _, unaffected := range []audit.Query{{To: query.To, Tenant: "tenant-2"}, {To: arrival.UTC()}} {
+		_, err = log.ComputeUsage(t.Context(), unaffected)
+		require.NoError(t, err)
+	}
+}
+
+func TestNewArchiveCopiesALostSegmentFromTheOldOne(t *testing.T) {
+	for group := range uint32(2) {
+		for _, position := range []int{0, 5, 9} {
+			data, oldArchive, newArchive := writeSegmentPerTicket(t), t.TempDir(), t.TempDir()
+			_, err := audit.Archive(t.Context(), data, oldArchive)
+			require.NoError(t, err)
+			loseSegment(t, data, group, position)
+			for range 2 {
+				_, err = audit.ArchivePruned(t.Context(), data, oldArchive, newArchive)
+				require.NoError(t, err)
+				_, err = audit.Archive(t.Context(), data, newArchive)
+				require.NoError(t, err)
+				usage, err := openDirectories(t, newArchive, data).ComputeUsage(t.Context(), audit.Query{})
+				require.NoError(t, err, "group %d, segment %d", group, position)
+				require.EqualValues(t, 9, usage.Tenants[0].BilledRequests)
+			}
+		}
 	}
 }
 

@@ -153,10 +153,10 @@ func (s *scan) visitWindows(
 		now := decoded.entries[len(decoded.entries)-1].header.Time
 		decoded.release()
 		if !needsMore(now) && now > s.to+decisionDelay && openCount == 0 {
-			break
+			return 0, nil
 		}
 	}
-	return openCount, nil
+	return openCount, s.checkOpenTickets()
 }
 
 // ComputeUsage returns the bills of the selected tenants.

@@ -70,6 +70,40 @@ func ArchivePruned(ctx context.Context, sourceDirectory, oldDirectory, archiveDi
 	return archive.extendArchive(ctx, old, reader.Start, pruned.Index)
 }
 
+// ArchiveLost copies the segments that a replication directory records as lost from an old archive to a new one.
+// It omits a range unless both hash chains are equal at its end: the old archive may have another history there.
+func ArchiveLost(ctx context.Context, sourceDirectory, oldDirectory, archiveDirectory string) (int, error) {
+	source, archive, err := openArchive(sourceDirectory, archiveDirectory)
+	if err != nil {
+		return 0, err
+	}
+	lost, err := source.readLostRanges()
+	if err != nil {
+		return 0, err
+	}
+	old := directory{fileSystem: vfs.Default, path: oldDirectory}
+	var lastIndex uint64
+	for _, gap := range lost {
+		expected, sourceError := source.findCheckpoint(gap.LastIndex)
+		archived, oldError := old.findCheckpoint(gap.LastIndex)
+		if err := errors.Join(sourceError, oldError); err == nil && archived == expected {
+			lastIndex = max(lastIndex, gap.LastIndex)
+		} else if err != nil && !isMissingOrCorrupt(err) {
+			return 0, err
+		}
+	}
+	if lastIndex == 0 {
+		return 0, nil
+	}
+	if _, err := OpenReaderWithLostGaps(oldDirectory); err != nil { // checks that its segments form one chain
+		return 0, err
+	}
+	if _, err := Archive(ctx, sourceDirectory, archiveDirectory); err != nil {
+		return 0, err
+	}
+	return archive.extendArchive(ctx, old, Checkpoint{}, lastIndex)
+}
+
 // extendArchive copies the segments of source up to lastIndex that d lacks. A new archive starts after start.
 // The caller has checked that both hash chains agree as far as both reach.
 func (d directory) extendArchive(

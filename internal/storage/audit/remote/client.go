@@ -329,7 +329,12 @@ func (s *Source) readEntries(
 		failures = append(failures, err)
 		replicas.moveToEnd(url)
 	}
-	return nil, errors.Join(failures...)
+	err := errors.Join(failures...)
+	if slices.ContainsFunc(failures, func(failure error) bool { return !errors.Is(failure, wal.ErrCorrupt) }) &&
+		errors.Is(err, wal.ErrCorrupt) {
+		err = errors.New(err.Error()) // It is no wal.ErrCorrupt while a replica may have an intact copy.
+	}
+	return nil, err
 }
 
 // Verify implements audit.Source. Each replica verifies its own disk.

@@ -170,12 +170,13 @@ func (h *handler) refreshListing(ctx context.Context, group uint32, through uint
 		return nil, err
 	}
 	defer h.reads.Release(1)
-	segments, err := audit.Directories{h.DataDirectory}.ListSegments(ctx, group)
+	directories := audit.Directories{h.DataDirectory}
+	segments, err := directories.ListSegments(ctx, group)
+	if len(segments) > 0 && segments[len(segments)-1].FollowingGap != nil { // The client's archive may have the range.
+		segments, err = directories.ListSegmentsAfterGaps(ctx, group)
+	}
 	if err != nil {
 		return nil, err
-	}
-	if len(segments) > 0 && segments[len(segments)-1].FollowingGap != nil {
-		return nil, fmt.Errorf("%s are lost", segments[len(segments)-1].FollowingGap)
 	}
 	if !reachesIndex(segments, through) {
 		return nil, fmt.Errorf("the replica's disk does not have index %d yet", through)

@@ -2,6 +2,7 @@
 package waltest
 
 import (
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -37,5 +38,19 @@ func WriteLog(t testing.TB, directory string, group uint32, sealed [][][]byte, t
 	state := wal.State{Term: 1, Commit: uint64(len(entries))}
 	require.NoError(t, store.Append(t.Context(), wal.Batch{Entries: entries[max(checkpoint.Index, 1)-1:], State: state}))
 	require.NoError(t, store.Append(t.Context(), wal.Batch{State: state}))
+	require.NoError(t, store.Close())
+}
+
+// LoseSegment deletes the sealed segment at index from a directory of WriteLog, and records its range as lost.
+func LoseSegment(t testing.TB, path string, group uint32, index int) {
+	t.Helper()
+	reader, err := wal.OpenReader(path)
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(reader.Segments[index].Path))
+	store, _, err := wal.Open(t.Context(), wal.Options{Directory: path, Group: group, Member: 1})
+	require.NoError(t, err)
+	gaps, err := store.ListGaps()
+	require.NoError(t, err)
+	require.NoError(t, store.RecordLostRanges(t.Context(), gaps))
 	require.NoError(t, store.Close())
 }
