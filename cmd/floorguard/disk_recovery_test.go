@@ -108,6 +108,26 @@ func TestShardAdditionSurvivesAnInterruptedCreation(t *testing.T) {
 	require.Less(t, status.Shards[1].Term, status.Shards[0].Term, "the new shard starts no epoch")
 }
 
+func TestRepeatedShardAdditionFinishesThePendingShard(t *testing.T) {
+	t.Parallel()
+	c, guards := startRestorableDev(t, 1)
+	blockingFile := filepath.Join(guards[0].DataDirectory, "shard-1", "sealed")
+	require.NoError(t, os.MkdirAll(filepath.Dir(blockingFile), 0o700))
+	require.NoError(t, os.WriteFile(blockingFile, nil, 0o600))
+	arguments := []string{"shard", "add", "--cluster", filepath.Join(c.directory, clusterfile.FileName)}
+	require.Error(t, startProcess(t, append(arguments, "--timeout", "3s")...).wait())
+	c.waitForStatus(func(status admin.Status) bool { return len(status.Shards) == 2 })
+
+	addition := startProcess(t, arguments...)
+	testsupport.WaitUntil(t, waitTimeout, pollInterval, "the repeated command waits", func() bool {
+		return strings.Contains(addition.readOutput(), "is being created")
+	})
+	require.NoError(t, os.Remove(blockingFile))
+	require.NoError(t, addition.wait())
+	require.Contains(t, addition.readOutput(), "Added shard-1 ")
+	require.Contains(t, c.requireSuccess("shard", "add"), "Added shard-2 ")
+}
+
 func TestLeaderHandsOverWhenItsRequestIDArchiveCannotWrite(t *testing.T) {
 	c := startDev(t, t.TempDir(), "--service-time-ms", "1", "--workers", "1")
 	guards := c.file.ListNodes(pki.RoleGuard)

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,7 +23,8 @@ func newShardAddCommand() *cobra.Command {
 		Use:   "add",
 		Short: "Add a shard",
 		Long: `Create a shard and wait until it has a leader. New tenants go to the least loaded shard. Existing
-tenants stay on theirs until 'shard move' or 'shard rebalance'. A shard cannot be removed.`,
+tenants stay on theirs until 'shard move' or 'shard rebalance'. A shard cannot be removed.
+While a shard is still being created, the command finishes that one, unless --replicas differs.`,
 		Example: "  floorguard shard add\n  floorguard shard add --replicas guard-4,guard-5,guard-6",
 	}
 	replicas := command.Flags().
@@ -30,12 +32,25 @@ tenants stay on theirs until 'shard move' or 'shard rebalance'. A shard cannot b
 			"the least loaded, over all zones)")
 	setStatusRun(command, time.Minute, func(ctx context.Context, client *admin.Client, status *admin.Status) error {
 		client.OnPending = newProgressPrinter(command)
-		shard, err := client.AddShard(ctx, admin.ShardPlacement{ID: len(status.Shards), Replicas: *replicas})
-		if err != nil {
+		id := chooseAddedShardID(status.Shards, *replicas)
+		shard, err := client.AddShard(ctx, admin.ShardPlacement{ID: id, Replicas: *replicas})
+		if err != nil && ctx.Err() != nil {
+			return fmt.Errorf("%w; shard-%d may still be created, and a repeated command then adds another", err, id)
+		} else if err != nil {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Added shard-%d on %v.\n", shard.ID, shard.Replicas)
 		return nil
 	})
 	return command
+}
+
+// chooseAddedShardID returns the ID of a shard that is being created and matches replicas, or else the next unused ID.
+func chooseAddedShardID(shards []admin.ShardStatus, replicas []string) int {
+	for _, shard := range slices.Backward(shards) {
+		if len(shard.PendingReplicas) > 0 && (len(replicas) == 0 || slices.Equal(replicas, shard.PendingReplicas)) {
+			return shard.ID
+		}
+	}
+	return len(shards)
 }

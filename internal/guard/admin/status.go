@@ -62,6 +62,12 @@ func buildStatus(
 		if report.Learner.Mode == LearnerFallback {
 			status.Learner = report.Learner
 		}
+		var pendingReplicas []string
+		if len(shard.Pending) > 0 {
+			for _, id := range shard.Replicas {
+				pendingReplicas = append(pendingReplicas, getMemberName(current, id))
+			}
+		}
 		status.Shards = append(
 			status.Shards,
 			ShardStatus{
@@ -71,6 +77,7 @@ func buildStatus(
 				report.OpenTickets,
 				report.Learner,
 				report.Load,
+				pendingReplicas,
 			},
 		)
 		shardReports = append(shardReports, report)

@@ -63,6 +63,8 @@ type ShardStatus struct {
 	OpenTickets    int           `json:"open_tickets"`
 	Learner        LearnerStatus `json:"learner"`
 	ShardLoad
+	// PendingReplicas names all guards of a shard that is still being created, the preferred leader first.
+	PendingReplicas []string `json:"pending_replicas,omitempty"`
 }
 
 // ModelStatus compares a model's capacity with its floors.
