@@ -149,3 +149,23 @@ func TestARequestIDThatIsReusedAfterItsRetentionKeepsItsNewTicket(t *testing.T) 
 	assert.Equal(t, expected, c.submitAsync(tenant, "reused", shortTokens).Ticket)
 	assert.Equal(t, expected, c.callGateway(tenant, http.MethodGet, "/v1/requests/reused", "", http.Header{}).Ticket)
 }
+
+func TestKeylessAndTimestampedRequestsOutliveTheFormerShard(t *testing.T) {
+	c := startCluster(t, 9, 3, 2)
+	tenant := c.applyFloors(10)[0]
+	status := c.waitForStatus(isHealthy)
+	former := c.findShardWithout(status, status.Control.Leader)
+	require.NoError(t, c.admin.MoveTenant(t.Context(), tenant, former.ID))
+	require.Equal(t, http.StatusAccepted, c.submitAsync(tenant, uuid.NewString(), shortTokens).statusCode)
+	require.NoError(t, c.admin.MoveTenant(t.Context(), tenant, c.findShardWithout(status, former.Leader).ID))
+	time.Sleep(2 * time.Second) // For this documented period, the former shard can have counts of the current window.
+	for _, replica := range former.Replicas[:2] {
+		require.NoError(t, c.KillNode(replica.Name))
+	}
+	stop := c.offerLoad(shortTokens, tenant)
+	time.Sleep(6 * time.Second) // This outlasts the shard's lease and the gateway's --decision-timeout.
+	stop()
+	c.assertExactFloors(tenant)
+	time.Sleep(time.Second) // The next window has an unused floor.
+	require.Equal(t, http.StatusAccepted, c.submitAsync(tenant, uuid.Must(uuid.NewV7()).String(), shortTokens).statusCode)
+}
