@@ -12,5 +12,4 @@
   failure timeout, where it had no leader before.
 - **Test:** `TestShardCutOffFromOnlyTheControlLeaderKeepsItsFloors` on processes. `TestPartitionOfAShardFromTheControlLeaderMissesNoFloor` fails 100 of 100 seeds without the relay,
   and none of 1,500 with it. `TestRelayedMessagesSustainNoLeader` and `TestRelayedMessagesElectNoLeader` cover elections.
-- **Open:** Snapshots and recoveries need a direct connection. The leader keeps at least half a segment in memory, 16 MiB by default. With segments of 2 to 32 KiB, 2 of 300 seeds missed floors,
-  both with 2 KiB, so the passing test uses 32 KiB. `TestShardThatNeedsAControlSnapshotThroughARelayMissesNoFloor` is expected to fail, and does in 18 of 20 seeds.
+- **Later:** Snapshots and recoveries still needed a direct connection: [bug-control-snapshot-needs-a-direct-link.md](bug-control-snapshot-needs-a-direct-link.md).

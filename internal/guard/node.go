@@ -304,6 +304,10 @@ func (n *Node) serveStream(peer pki.Identity, label uint32, stream net.Conn) {
 		n.serveIntroduction(peer, stream)
 		return
 	}
+	if peer.Role == pki.RoleGuard && label == transport.LabelRelayedStream {
+		n.serveRelayedStream(peer, stream)
+		return
+	}
 	group, from := n.GetGroup(label-1), n.peers.findID(peer.Name)
 	if peer.Role == pki.RoleGuard && group != nil && from != 0 {
 		group.ServeStream(from, stream)

@@ -261,6 +261,9 @@ func (g groupNetwork) Send(to protocol.MemberID, message []byte) {
 }
 
 func (g groupNetwork) OpenStream(ctx context.Context, to protocol.MemberID) (net.Conn, error) {
+	if g.group == protocol.ControlGroup {
+		return g.peers.node.openControlStream(ctx, to)
+	}
 	peer := g.peers.get(to)
 	if peer == nil {
 		return nil, errors.New("unknown member")

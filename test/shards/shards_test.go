@@ -2,6 +2,8 @@ package shards_test
 
 import (
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -97,8 +99,46 @@ func TestShardCutOffFromOnlyTheControlLeaderKeepsItsFloors(t *testing.T) {
 	c.assertExactFloors(tenant)
 }
 
+// startClusterWithControlSnapshots starts 9 guards whose first control entries leave the leader's memory.
+func startClusterWithControlSnapshots(t *testing.T) *cluster {
+	c := startCluster(t, 9, 3, 2, "--segment-bytes", "65536")
+	for range 8 {
+		_, err := c.admin.CreateKeys(t.Context(), admin.APIKeys, slices.Repeat([]admin.KeySpec{{Tenant: "flood"}}, 400)...)
+		require.NoError(t, err)
+	}
+	return c
+}
+
+// restartWithoutControlLog restarts a guard without its control replica, and waits until it has received a snapshot.
+func (c *cluster) restartWithoutControlLog(name string) {
+	node := c.GetFile().FindNode(name)
+	require.NoError(c, c.KillNode(name))
+	directory := filepath.Join(node.DataDirectory, "control")
+	require.DirExists(c, directory)
+	require.NoError(c, os.RemoveAll(directory))
+	require.NoError(c, c.RestartNode(name))
+	require.EventuallyWithT(c, func(collect *assert.CollectT) {
+		output, err := os.ReadFile(node.LogFile)
+		require.NoError(collect, err)
+		require.Regexp(collect, "(?s)snapshot received.*replica has caught up", string(output))
+	}, waitTimeout, pollInterval)
+}
+
+func TestShardCutOffFromTheControlLeaderRecoversItsControlLogs(t *testing.T) {
+	c := startClusterWithControlSnapshots(t)
+	tenant := c.applyFloors(10)[0]
+	status := c.waitForStatus(isHealthy)
+	shard := c.findShardWithout(status, status.Control.Leader)
+	require.NoError(t, c.admin.MoveTenant(t.Context(), tenant, shard.ID))
+	for _, replica := range shard.Replicas {
+		c.partitionGuards(status.Control.Leader, replica.Name) // The leader keeps this across the replica's restart.
+		c.restartWithoutControlLog(replica.Name)
+	}
+	require.Equal(t, http.StatusAccepted, c.submitAsync(tenant, uuid.NewString(), shortTokens).statusCode)
+}
+
 func TestShardTwoRelaysFromTheControlLeaderAdmits(t *testing.T) {
-	c := startCluster(t, 9, 3, 2)
+	c := startClusterWithControlSnapshots(t)
 	tenant := c.applyFloors(10)[0]
 	status := c.waitForStatus(isHealthy)
 	shard := c.findShardWithout(status, status.Control.Leader)
@@ -122,6 +162,10 @@ func TestShardTwoRelaysFromTheControlLeaderAdmits(t *testing.T) {
 	c.partitionGuards(second, status.Control.Leader)
 	time.Sleep(5 * time.Second) // This outlasts the shard's lease.
 	require.Equal(t, http.StatusAccepted, c.submitAsync(tenant, uuid.NewString(), shortTokens).statusCode)
+
+	c.partitionGuards(status.Control.Leader, nonVoters[0])
+	c.partitionGuards(first, nonVoters[0])
+	c.restartWithoutControlLog(nonVoters[0])
 }
 
 func TestOneShardUsesEverySlotUntilOthersNeedTheirFloors(t *testing.T) {

@@ -119,14 +119,25 @@ func (r *Router) GetClockSource() protocol.MemberID {
 	return cmp.Or(relay, leader)
 }
 
-// forwardFrame sends a frame to the next relay if that shortens its route, and otherwise to its destination.
-func (r *Router) forwardFrame(relayed *RelayedFrame) {
+// AdvanceRoute updates relayed.RemainingRelayCount, and returns the next hop: a relay if that shortens the route,
+// and otherwise the destination.
+func (r *Router) AdvanceRoute(relayed *RelayedFrame) protocol.MemberID {
 	relay, relayCount := r.findRelay(relayed.To)
 	if relayCount >= relayed.RemainingRelayCount {
 		relay, relayCount = 0, 0
 	}
 	relayed.RemainingRelayCount = relayCount
-	r.Process.RelayFrame(cmp.Or(relay, relayed.To), protocol.FrameRelayed, relayed)
+	return cmp.Or(relay, relayed.To)
+}
+
+// IsHopReplaced reports whether the link to hop is silent, and the route to the guard to starts with one that is not.
+func (r *Router) IsHopReplaced(hop, to protocol.MemberID) bool {
+	relay, _ := r.findRelay(to)
+	return !r.isLinkActive(r.Self, hop) && r.isLinkActive(r.Self, cmp.Or(relay, to))
+}
+
+func (r *Router) forwardFrame(relayed *RelayedFrame) {
+	r.Process.RelayFrame(r.AdvanceRoute(relayed), protocol.FrameRelayed, relayed)
 }
 
 // handleRelayedFrame forwards a frame for another guard, and delivers one for this guard.

@@ -132,3 +132,21 @@ func TestRelayedFrameFollowsOnlyARouteThatGetsShorter(t *testing.T) {
 		require.Equal(t, testCase.clockSource, server.GetClockSource(), name)
 	}
 }
+
+func TestHopIsReplacedOnlyIfItIsSilentAndAnotherIsNot(t *testing.T) {
+	silent, cutOff := routing.LinkStatus{IsSilent: true}, routing.LinkStatus{SilentPeers: []protocol.MemberID{4}}
+	for name, testCase := range map[string]struct {
+		links    map[protocol.MemberID]routing.LinkStatus
+		hop      protocol.MemberID
+		expected bool
+	}{
+		"no fault":                {nil, 4, false},
+		"direct link is repaired": {nil, 2, false},
+		"destination is paused":   {map[uint64]routing.LinkStatus{2: cutOff, 3: cutOff, 4: silent}, 4, false},
+		"direct link fails":       {map[uint64]routing.LinkStatus{4: silent}, 4, true},
+		"relay fails":             {map[uint64]routing.LinkStatus{2: silent, 4: silent}, 2, true},
+	} {
+		server := routing.NewServer[namedConn](1, &relayingProcess{links: testCase.links})
+		require.Equal(t, testCase.expected, server.IsHopReplaced(testCase.hop, 4), name)
+	}
+}

@@ -27,6 +27,8 @@ const (
 	LabelShardResumption
 	// LabelIntroduction is the address of a guard, for a member that joined before it.
 	LabelIntroduction
+	// LabelRelayedStream is a routing.RelayedFrame. A stream of the control group follows it.
+	LabelRelayedStream
 )
 
 const (
@@ -76,20 +78,36 @@ func (e *Endpoint) CallAny(
 
 // Call sends one message on a stream of its own, and returns nil once the peer's ServeCall has handled it.
 func (e *Endpoint) Call(ctx context.Context, address string, role pki.Role, label uint32, message codec.Codable) error {
+	stream, err := e.DialCall(ctx, address, role, label, message)
+	if err == nil {
+		_ = stream.Close() // The peer has confirmed the message.
+	}
+	return err
+}
+
+// DialCall is Call, but returns the open stream.
+func (e *Endpoint) DialCall(
+	ctx context.Context,
+	address string,
+	role pki.Role,
+	label uint32,
+	message codec.Codable,
+) (net.Conn, error) {
 	stream, err := e.DialStream(ctx, address, role, label)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer func() { _ = stream.Close() }()
 	defer context.AfterFunc(ctx, func() { _ = stream.Close() })()
 	payload := codec.Append(nil, message)
-	if _, err := stream.Write(
-		append(binary.LittleEndian.AppendUint32(nil, uint32(len(payload))), payload...),
-	); err != nil {
-		return err
+	_, err = stream.Write(append(binary.LittleEndian.AppendUint32(nil, uint32(len(payload))), payload...))
+	if err == nil {
+		_, err = io.ReadFull(stream, make([]byte, 1))
 	}
-	_, err = io.ReadFull(stream, make([]byte, 1))
-	return err
+	if err != nil {
+		_ = stream.Close()
+		return nil, err
+	}
+	return stream, nil
 }
 
 // ServeCall decodes the message of a Call, and confirms it if handle returns nil.

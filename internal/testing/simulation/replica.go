@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -215,6 +216,22 @@ func (r *replica) applyEntry(event *core.Event) {
 	}
 }
 
+// canOpenStream reports whether every link on the route of a stream to the guard to is open in both directions.
+func (r *replica) canOpenStream(to protocol.MemberID) bool {
+	header := routing.RelayedFrame{To: to}
+	if r.group == protocol.ControlGroup {
+		header.RemainingRelayCount = math.MaxUint32
+	}
+	for current := r.guard; current.Self != to; {
+		next := r.guards[current.AdvanceRoute(&header)-1]
+		if r.isBlocked(current.machine, next.machine) || r.isBlocked(next.machine, current.machine) {
+			return false
+		}
+		current = next
+	}
+	return true
+}
+
 // SendSnapshot implements core.Host.
 func (r *replica) SendSnapshot(to, term uint64) {
 	if r.sending[to] {
@@ -225,8 +242,7 @@ func (r *replica) SendSnapshot(to, term uint64) {
 	receiver := r.guards[to-1]
 	delay := r.drawDuration(time.Millisecond, 30*time.Millisecond)
 	succeeded := false
-	if target := receiver.replicas[r.group]; target != nil && !r.isBlocked(r.machine, receiver.machine) &&
-		!r.isBlocked(receiver.machine, r.machine) {
+	if target := receiver.replicas[r.group]; target != nil && r.canOpenStream(to) {
 		target.scheduleStep(max(target.stalledUntil-r.now, 0)+delay, func(now time.Duration) {
 			succeeded, target.installed[sent.info.Index] = true, sent
 			target.directory.saveSnapshot(sent)

@@ -98,15 +98,13 @@ func TestPartitionOfAShardFromTheControlLeaderMissesNoFloor(t *testing.T) {
 }
 
 func TestShardThatNeedsAControlSnapshotThroughARelayMissesNoFloor(t *testing.T) {
-	knownbug.ExpectFailure(t, "assured tickets for a floor", func(t *testing.T) {
-		for seed := range uint64(20) {
-			scenario := simulation.DrawControlPartitionScenario(seed)
-			scenario.SegmentBytes = 256 // A lag of a few entries then needs a snapshot.
-			if violation := simulation.Run(scenario).Violation; violation != nil {
-				t.Errorf("seed %d: %v", seed, violation)
-			}
+	for seed := range uint64(20) {
+		scenario := simulation.DrawControlPartitionScenario(seed)
+		scenario.SegmentBytes = 256 // A lag of a few entries then needs a snapshot.
+		if violation := simulation.Run(scenario).Violation; violation != nil {
+			t.Errorf("seed %d: %v", seed, violation)
 		}
-	})
+	}
 }
 
 func TestRepeatedGuardFaultsExpireNoHealthyWorker(t *testing.T) {

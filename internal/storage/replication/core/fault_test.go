@@ -79,7 +79,7 @@ func (f *faultSchedule) injectRandomFault() {
 	}
 }
 
-func runFaultSchedule(t *testing.T, seed uint64) *simulator {
+func runFaultSchedule(t *testing.T, seed uint64, extraFaults ...func(*simulator)) *simulator {
 	s := newSimulator(t, seed, []int{3, 3, 5, 1, 4}[seed%5], int(seed/5%2), core.Tuning{SegmentBytes: 16 << 10})
 	s.addMachine().start()
 	s.lossRate = []float64{0, 0.01, 0.1}[s.random.IntN(3)]
@@ -89,9 +89,12 @@ func runFaultSchedule(t *testing.T, seed uint64) *simulator {
 	for range 60 {
 		s.runFor(s.drawDuration([]time.Duration{5, 50, 300}[s.random.IntN(3)] * time.Millisecond))
 		schedule.injectRandomFault()
+		for _, injectFault := range extraFaults {
+			injectFault(s)
+		}
 	}
 
-	s.isCut, s.lossRate = nil, 0
+	s.isCut, s.isRelayed, s.lossRate = nil, nil, 0
 	for _, m := range s.machines {
 		if m.node == nil {
 			m.start()

@@ -41,7 +41,7 @@ func (f *fencer) resetProgress(id uint64) {
 }
 
 func (f *fencer) admitIfFenced(p *peer) {
-	if !f.isLeader() || !p.waiting || !f.isLive(p) || p.fencedAttempt != p.attempt || p.fence.term != f.term {
+	if !f.isLeader() || !p.waiting || !f.isReachable(p) || p.fencedAttempt != p.attempt || p.fence.term != f.term {
 		return
 	}
 	voters, fencedCount := f.log.membership.Voters, 0

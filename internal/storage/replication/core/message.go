@@ -89,13 +89,13 @@ func (m *message) isValid() bool {
 	}
 }
 
-// isRelayable reports whether m passes between a leader and a follower that is not being recovered or elected.
+// isRelayable reports whether m passes between a leader and a follower that is not being elected.
 func (m *message) isRelayable() bool {
 	switch pb.MessageType(m.raftType) {
 	case pb.MsgApp, pb.MsgAppResp, pb.MsgHeartbeat, pb.MsgHeartbeatResp:
 		return m.kind == kindRaft
 	default:
-		return m.kind == kindResign
+		return m.kind == kindResign || m.kind == kindStatus || m.kind == kindAdmit
 	}
 }
 

@@ -16,8 +16,9 @@ func (n *Node) Receive(now time.Duration, from uint64, data []byte) error {
 	return n.receiveMessage(now, from, data, &message{})
 }
 
-// ReceiveRelayed is Receive for a message that came through a third process. Such messages only replicate the log.
-// They elect nobody, sustain no leadership and show no peer as live, because a leader needs direct connections.
+// ReceiveRelayed is Receive for a message that came through a third process. Such messages only replicate the log
+// and recover followers. They elect nobody, sustain no leadership and show no peer as live, because a leader needs
+// direct connections.
 func (n *Node) ReceiveRelayed(now time.Duration, from uint64, data []byte) error {
 	return n.receiveMessage(now, from, data, &message{isRelayed: true})
 }
@@ -31,7 +32,7 @@ func (n *Node) receiveMessage(now time.Duration, from uint64, data []byte, m *me
 	if !m.isValid() || from == 0 || from == n.config.Self || from >= placeholderID {
 		return errors.New("invalid replication message")
 	}
-	if m.isRelayed && !m.isRelayable() {
+	if m.isRelayed && (!m.isRelayable() || m.kind == kindStatus && !n.isLeader()) {
 		return nil
 	}
 	p := n.getPeer(from)
@@ -40,7 +41,9 @@ func (n *Node) receiveMessage(now time.Duration, from uint64, data []byte, m *me
 		return nil
 	}
 	n.elector.observeFormerLeader(p, m)
-	if !m.isRelayed {
+	if m.isRelayed {
+		p.relayedAt = now
+	} else {
 		p.receivedAt = now
 	}
 	p.recovery = m.recovery

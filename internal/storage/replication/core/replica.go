@@ -48,7 +48,8 @@ type replica struct {
 // peer is what a replica knows of another.
 type peer struct {
 	wal.PeerRecord
-	receivedAt  time.Duration // the last message of any kind
+	receivedAt  time.Duration // the last direct message of any kind
+	relayedAt   time.Duration // the last relayed one
 	respondedAt time.Duration // the last response to this replica as leader
 	recovery    wal.RecoveryCause
 	deficit     Deficit // from its last message
@@ -65,7 +66,7 @@ func (r *replica) getPeer(id uint64) *peer {
 		r.peers = slices.Insert(
 			r.peers,
 			position,
-			&peer{PeerRecord: wal.PeerRecord{ID: id}, receivedAt: -never, respondedAt: -never},
+			&peer{PeerRecord: wal.PeerRecord{ID: id}, receivedAt: -never, relayedAt: -never, respondedAt: -never},
 		)
 	}
 	return r.peers[position]
@@ -74,6 +75,11 @@ func (r *replica) getPeer(id uint64) *peer {
 func (r *replica) isLeader() bool { return r.role == raft.StateLeader }
 
 func (r *replica) isLive(p *peer) bool { return r.now-p.receivedAt <= r.config.MaxSilence }
+
+// isReachable is isLive, but also counts relayed messages.
+func (r *replica) isReachable(p *peer) bool {
+	return r.isLive(p) || r.now-p.relayedAt <= r.config.MaxSilence
+}
 
 // isApplyLagging reports whether a leadership would have to wait for the state machine.
 func (r *replica) isApplyLagging() bool { return r.log.applyLag.getLag(r.now) > r.config.MinSilence }

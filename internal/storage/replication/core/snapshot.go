@@ -18,7 +18,7 @@ func (n *Node) ReportLocalSnapshot(now time.Duration, index uint64) {
 }
 
 func (n *Node) requestSnapshot(to uint64) {
-	if p := n.getPeer(to); n.isLive(p) && !p.waiting {
+	if p := n.getPeer(to); n.isReachable(p) && !p.waiting {
 		n.config.Host.SendSnapshot(to, n.term)
 	} else {
 		n.raft.ReportSnapshot(to, raft.SnapshotFailure)
