@@ -224,7 +224,7 @@ func (r *replica) canOpenStream(to protocol.MemberID) bool {
 	}
 	for current := r.guard; current.Self != to; {
 		next := r.guards[current.AdvanceRoute(&header)-1]
-		if r.isBlocked(current.machine, next.machine) || r.isBlocked(next.machine, current.machine) {
+		if next.dead || r.isBlocked(current.machine, next.machine) || r.isBlocked(next.machine, current.machine) {
 			return false
 		}
 		current = next
