@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -79,7 +80,9 @@ func startCommand(t *testing.T, command *exec.Cmd) *backgroundProcess {
 	go func() { _ = process.wait() }()
 	t.Cleanup(func() {
 		// A worker without --data-dir waits for the results that the test has not fetched.
-		defer time.AfterFunc(waitTimeout, func() { _ = command.Process.Kill() }).Stop()
+		if command.Args[1] == "worker" && !slices.Contains(command.Args, "--data-dir") {
+			defer time.AfterFunc(waitTimeout, func() { _ = command.Process.Kill() }).Stop()
+		}
 		_ = process.terminate() // The test may have stopped it.
 		if t.Failed() {
 			t.Logf("output of %v:\n%s", command.Args[1:], process.readOutput())

@@ -13,6 +13,9 @@ import (
 
 const requestOverheadBytes = allowance.RequestOverheadBytes
 
+// queryReserveDivisor sets the fraction of Config.MaxConnections that queries may use beyond the best-effort pool.
+const queryReserveDivisor = 32
+
 // view is the immutable state that connection goroutines read without the mutex.
 type view struct {
 	catalog *catalog.Catalog
@@ -26,7 +29,7 @@ type account struct {
 	// contractBytes, inFloorLimit and floorRPS are the MaxRequestBytes, LimitBytes and FloorRPS of its allowance, or 0.
 	contractBytes, inFloorLimit, floorRPS atomic.Int64
 	inFloorBytes, bestEffortBytes         atomic.Int64
-	bestEffortRequests, inFloorQueries    atomic.Int64
+	bestEffortRequests, reservedQueries   atomic.Int64
 
 	mutex sync.Mutex // protects the fields below
 	// largeBodyCount counts the large bodies of largeBodyWindow that may be in-floor.
@@ -84,6 +87,8 @@ type charge struct {
 	isMultiplexed bool
 	// isQuery says that the request is a lookup, a cancellation or a usage query.
 	isQuery bool
+	// isInQueryReserve says that the query is in neither lane.
+	isInQueryReserve bool
 	// isThrottled says that the body is large, and beyond the floors.
 	isThrottled bool
 	byteCount   int64
@@ -98,18 +103,18 @@ func (c *charge) IsUnthrottled() bool {
 
 // Reserve implements httpserver.Reserver.
 func (c *charge) Reserve(byteCount int) bool {
-	return c.reserveInLane(byteCount) || c.isQuery && c.byteCount == 0 && c.reserveInFloorQuery(byteCount)
+	return c.isInQueryReserve || c.reserveInLane(byteCount) || c.isQuery && c.byteCount == 0 && c.enterQueryReserve()
 }
 
-// reserveInFloorQuery lets a tenant have one floor of queries open while the best-effort pool is full. Other tenants
-// could otherwise keep it from its billed results.
-func (c *charge) reserveInFloorQuery(byteCount int) bool {
-	c.inFloor = true
-	if c.account.inFloorQueries.Add(1) > c.account.floorRPS.Load() || !c.reserveInLane(byteCount) {
-		c.account.inFloorQueries.Add(-1)
-		c.inFloor = false
+// enterQueryReserve admits a query for which the best-effort pool has no room, so that other tenants' requests cannot
+// keep a tenant from its billed results. A tenant may hold no more of the reserve than remains free.
+func (c *charge) enterQueryReserve() bool {
+	freeCount := int64(c.gateway.config.MaxConnections/queryReserveDivisor) - c.gateway.reservedQueries.Add(1)
+	c.isInQueryReserve = true
+	if c.account.reservedQueries.Add(1) > freeCount {
+		c.release()
 	}
-	return c.inFloor
+	return c.isInQueryReserve
 }
 
 func (c *charge) reserveInLane(byteCount int) bool {
@@ -164,9 +169,11 @@ func (c *charge) release() {
 	if c.byteCount != 0 {
 		c.add(-c.byteCount, -1)
 		c.byteCount = 0
-		if c.isQuery && c.inFloor {
-			c.account.inFloorQueries.Add(-1)
-		}
+	}
+	if c.isInQueryReserve {
+		c.isInQueryReserve = false
+		c.gateway.reservedQueries.Add(-1)
+		c.account.reservedQueries.Add(-1)
 	}
 }
 

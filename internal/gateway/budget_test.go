@@ -8,7 +8,7 @@ import (
 
 // newFullGateway returns a gateway whose request limit is reached by the in-floor charges of one tenant.
 func newFullGateway(t *testing.T) (*gateway, []charge) {
-	g, busy := &gateway{config: Config{MaxConnections: 8, BestEffortBytes: 1 << 20}}, new(account)
+	g, busy := &gateway{config: Config{MaxConnections: 256, BestEffortBytes: 1 << 20}}, new(account)
 	busy.inFloorLimit.Store(1 << 20)
 	charges := make([]charge, g.getRequestLimit())
 	for index := range charges {
@@ -32,17 +32,22 @@ func TestAnsweredAsynchronousRequestHoldsNoConnection(t *testing.T) {
 	require.EqualValues(t, 1, g.requestCount.Load())
 }
 
-func TestContractKeepsAFloorOfQueriesOnAFullGateway(t *testing.T) {
+func TestEachTenantKeepsAShareOfQueriesOnAFullGateway(t *testing.T) {
 	g, _ := newFullGateway(t)
-	assured := new(account)
-	assured.floorRPS.Store(1)
-	assured.inFloorLimit.Store(1 << 20)
-	first := charge{gateway: g, account: assured, isQuery: true}
-	second := first
-	require.True(t, first.Reserve(0))
-	require.False(t, second.Reserve(0))
-	require.False(t, second.inFloor)
-	first.release()
-	require.True(t, second.Reserve(0))
-	require.False(t, (&charge{gateway: g, account: new(account), isQuery: true}).Reserve(0))
+	polling := new(account)
+	polling.floorRPS.Store(1000)
+	polling.inFloorLimit.Store(1 << 20)
+	var polls []*charge
+	for range g.config.MaxConnections {
+		if poll := (&charge{gateway: g, account: polling, isQuery: true}); poll.Reserve(0) {
+			polls = append(polls, poll)
+		}
+	}
+	require.Len(t, polls, g.config.MaxConnections/queryReserveDivisor/2)
+	require.Equal(t, g.getRequestLimit(), g.requestCount.Load())
+	require.True(t, (&charge{gateway: g, account: new(account), isQuery: true}).Reserve(0))
+	for _, poll := range polls {
+		poll.release()
+	}
+	require.EqualValues(t, 1, g.reservedQueries.Load())
 }

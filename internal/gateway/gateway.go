@@ -172,6 +172,7 @@ type gateway struct {
 	view            atomic.Pointer[view]
 	bestEffortBytes atomic.Int64
 	requestCount    atomic.Int64 // of both lanes
+	reservedQueries atomic.Int64
 	wasReady        atomic.Bool
 	// wallOffset is an injected fault. The wall clock only feeds a metric.
 	wallOffset atomic.Int64

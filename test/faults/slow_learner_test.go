@@ -13,3 +13,10 @@ func TestOutcomeDoesNotWaitForTheLearner(t *testing.T) {
 	require.Greater(t, medianMs, learnerDelayMs, "the learner was not asked")
 	require.Less(t, medianMs, 2.5*learnerDelayMs)
 }
+
+func TestLearnerWithinItsBudgetKeepsEveryPromise(t *testing.T) {
+	if !*runLongScenarios {
+		t.Skip("it compares latencies to the millisecond, which needs -long and idle cores")
+	}
+	assertNoPromiseFails("test/faults/testdata/slow-learner.yaml")(t)
+}

@@ -106,6 +106,7 @@ func (w *WorkerClient) recordFrame(now time.Duration, link *Link) {
 // HandleStorageFull sheds the best-effort requests for whose results the worker has no room.
 func (w *WorkerClient) HandleStorageFull(now time.Duration, link *Link, full *protocol.StorageFull) {
 	w.recordFrame(now, link)
+	w.links.flushAcks(link) // The worker counts fetched results until it has their Acks.
 	model := w.catalog.FindModel(full.Model)
 	if model == nil {
 		return

@@ -281,7 +281,12 @@ const minRedundantVoters = 3
 
 func appendGroupProblems(problems []string, group uint32, status GroupStatus, members []Member) []string {
 	name, voterCount := protocol.GetGroupName(group), 0
-	if status.Leader == "" {
+	hasAnswer := slices.ContainsFunc(status.Replicas, func(replica ReplicaStatus) bool {
+		return replica.State != string(replication.StateDown)
+	})
+	if status.Leader == "" && !hasAnswer {
+		problems = append(problems, name+": no replica answers this guard, so its leader is unknown")
+	} else if status.Leader == "" {
 		problems = append(problems, name+" has no leader")
 	}
 	for _, replica := range status.Replicas {

@@ -31,10 +31,6 @@ func (h holder) isEnded() bool {
 	return h.session.expired || h.session.synchronized && h.epoch != h.session.reply.Epoch
 }
 
-func (t *ticket) findHolder(from *session, handle uint64) int {
-	return slices.IndexFunc(t.holders, func(h holder) bool { return h.session == from && h.handle == handle })
-}
-
 // holderReviewer finds the holders whose gateways or clients are gone.
 type holderReviewer struct {
 	step     *stepState

@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"slices"
-
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/record"
 	"github.com/floorguard/floorguard/internal/storage/requestid"
@@ -32,7 +30,7 @@ func (h *holdHandler) addHolder(from *session, handle uint64, open *ticket) (isD
 	if index := open.findHolder(from, handle); index >= 0 {
 		open.holders[index].epoch = from.reply.Epoch
 	} else {
-		open.holders = append(open.holders, holder{session: from, epoch: from.reply.Epoch, handle: handle})
+		open.appendHolder(holder{session: from, epoch: from.reply.Epoch, handle: handle})
 	}
 	return isDuplicate
 }
@@ -43,7 +41,7 @@ func (h *holdHandler) holdTicket(from *session, handle uint64, open *ticket) {
 	update := h.sessions.addUpdate(from, handle)
 	h.notifier.describeOpen(update, open)
 	update.Replayed = isDuplicate
-	h.reviewer.reviewTicket(open)
+	h.reviewer.reviewAfterHolderEvent(open)
 }
 
 // handleWatch restores a hold. After an election most tickets are as their gateways know them, and need no update.
@@ -79,7 +77,7 @@ func (h *holdHandler) handleRelease(from *session, release protocol.Release) {
 		return
 	}
 	if release.Reason == protocol.StopNone && !release.KeepsHold {
-		open.holders = slices.Delete(open.holders, index, index+1)
+		open.removeHolder(index)
 	} else {
 		absent := &open.holders[index]
 		absent.stopReason = release.Reason
@@ -89,5 +87,5 @@ func (h *holdHandler) handleRelease(from *session, release protocol.Release) {
 		open.hasDeliveredContent = open.hasDeliveredContent || release.HasDeliveredContent ||
 			release.Reason == protocol.StopCancelBilled
 	}
-	h.reviewer.reviewTicket(open)
+	h.reviewer.reviewAfterHolderEvent(open)
 }

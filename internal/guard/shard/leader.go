@@ -190,6 +190,7 @@ func (l *Leader) runStep(input *Input) {
 		}
 	}
 	l.handleBatch(input.Batch, hasLease)
+	l.reviewer.reviewPendingTickets()
 	l.endStep()
 }
 

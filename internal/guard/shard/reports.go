@@ -48,7 +48,7 @@ func (h *reportHandler) handleFailureReport(from *session, report *protocol.Repo
 		worker, gateway := state.Worker, from.reply.Gateway
 		h.scheduler.call(func(scheduler Scheduler, now protocol.Time) { scheduler.SuspectWorker(now, worker, gateway) })
 		open.stop.required = true
-		h.reviewer.reviewTicket(open)
+		h.reviewer.reviewAfterHolderEvent(open)
 	}
 	h.clearSuspicions(clearedWorkers, from.reply.Gateway)
 }

@@ -48,6 +48,8 @@ type reviewer struct {
 	holders   *holderReviewer
 
 	sweepIndex int // of the next ticket that the sweep reviews
+	// pendingReviews has the tickets for reviewPendingTickets, with repetitions.
+	pendingReviews []protocol.DecisionID
 }
 
 // sweepTickets reviews the share of the tickets that is due after step, and so also finds the workers' watermarks.
@@ -95,6 +97,25 @@ func (r *reviewer) markDemotedTickets(jobs []*dispatch.Job, isDemoted bool) {
 			open.stop.isDemoted, open.stop.isPromotionUnsent = isDemoted, !isDemoted
 		}
 	}
+}
+
+// reviewAfterHolderEvent is reviewTicket, but reviews a ticket with many holders once for the whole batch.
+func (r *reviewer) reviewAfterHolderEvent(open *ticket) {
+	if len(open.holders) <= maxScannedHolders {
+		r.reviewTicket(open)
+	} else {
+		r.pendingReviews = append(r.pendingReviews, r.tickets.getState(open).ID)
+	}
+}
+
+func (r *reviewer) reviewPendingTickets() {
+	slices.Sort(r.pendingReviews)
+	for _, id := range slices.Compact(r.pendingReviews) {
+		if open := r.tickets.find(id); open != nil {
+			r.reviewTicket(open)
+		}
+	}
+	r.pendingReviews = r.pendingReviews[:0]
 }
 
 // reviewTicket moves an open ticket toward an outcome, whatever has failed. It may close it.

@@ -35,7 +35,8 @@ type supervision struct {
 	// said so to this leader.
 	hasImpliedHolder bool
 	stopReason       protocol.StopReason
-	holders          []holder // in firstHolder while there is at most one
+	holders          []holder          // in firstHolder while there is at most one
+	holderIndexes    map[holderKey]int // see findHolder
 	firstHolder      [1]holder
 	// heldAt is the last time that the sweep saw a holder.
 	heldAt time.Duration
