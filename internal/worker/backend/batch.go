@@ -16,8 +16,7 @@ import (
 const maxRepeatedFieldBytes = 1024
 
 // embeddingBatch sends the inputs of an embeddings request in parts of one input for each of the job's slots, and
-// joins the responses. llama.cpp runs a closed batch to its end, and Ollama shows no progress during one. Other
-// servers get a conforming request whole, because its parts together could miss its deadline.
+// joins the responses. llama.cpp runs a closed batch to its end, and Ollama shows no progress during one.
 type embeddingBatch struct {
 	// fields are the request's. inputs are the JSON values of those that have not been sent.
 	fields jsonObject
@@ -30,8 +29,7 @@ type embeddingBatch struct {
 
 // newEmbeddingBatch returns nil if the request needs only one part.
 func newEmbeddingBatch(request *rewrittenRequest, job *core.Job) *embeddingBatch {
-	isAlwaysSplit := request.profile.usesLlamaCppServer() || request.profile.progress == progressOllama
-	isSplit := isAlwaysSplit || job.Assignment.Priority != protocol.PriorityConforming
+	isSplit := request.profile.usesLlamaCppServer() || request.profile.progress == progressOllama
 	if !isSplit || job.Endpoint != protocol.EndpointEmbeddings {
 		return nil
 	}
@@ -50,9 +48,9 @@ func newEmbeddingBatch(request *rewrittenRequest, job *core.Job) *embeddingBatch
 	if len(batch.inputs) <= job.SlotCount {
 		return nil
 	}
-	// Each part repeats the other fields, and no field that affects an embedding of llama.cpp or Ollama is long.
+	// Each part repeats the other fields, and no field that affects an embedding is long.
 	batch.fields = slices.DeleteFunc(batch.fields, func(member jsonMember) bool {
-		return isAlwaysSplit && member.name != "model" && len(member.value) > maxRepeatedFieldBytes
+		return member.name != "model" && len(member.value) > maxRepeatedFieldBytes
 	})
 	return batch
 }
