@@ -11,11 +11,13 @@
 
 - **Cause.** llama.cpp withholds text that may start a stop string, and never streams it if the token limit comes next.
 - **Fix.** A text completion has an empty event for each such token. The worker asks for 8 candidates of each token, takes the sampled one's bytes, and hides the probabilities.
-  A chat has no such event, with `n_probs` or `verbose` either. Where the text is unknown, the request fails with an unbilled 500.
-  Of 1,000 requests with output from ten characters, chosen to end in stop strings often, none differed from the server's in its text. 58 of 400 chats and 69 of 600 text completions failed,
-  50 of the latter with their own `logprobs`, whose candidates ignore a grammar.
-- **Cost.** Those failures, which repeat at temperature 0 for a chat. A chat with `stop` also fails if it is cut within markup or a character.
-- **Test.** `TestPreemptibleUnaryResponseOfLlamaCppKeepsItsEnd`, `TestPreemptibleUnaryChatOfLlamaCppFailsOnlyIfItsEndIsWithheld`.
+  A chat has no such event, with `n_probs` or `verbose` either.
+- **Tried and undone.** Where the text was unknown, the request failed with an unbilled 500. Of 1,000 requests with output from ten characters, chosen to end in stop strings often,
+  none then differed from the server's in its text, but 58 of 400 chats and 69 of 600 text completions failed, 50 of the latter with their own `logprobs`, whose candidates ignore a grammar.
+  At temperature 0 every retry failed too. An independent tester (a model) of that change showed that any `stop` also failed a request that was cut within a tool call or a character.
+  0.3.0 answered all of these, and a valid request that always fails is worse than a truncated output that is a few characters shorter.
+- **Open.** A chat lacks that text, as does a text completion whose sampled token is not among the candidates. Only a unary request returns it, and the server does not stop one, so it could not be preempted.
+- **Test.** `TestPreemptibleUnaryResponseOfLlamaCppKeepsItsEnd`, `TestUnaryRequestThatIsCutWithinAStopStringCompletes`. Expected to fail: `TestPreemptibleUnaryChatOfLlamaCppKeepsItsEnd`.
 
 ## Open: characters and markup
 

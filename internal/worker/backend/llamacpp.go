@@ -44,9 +44,7 @@ func (r *relay) isRepeatedRole(d *document) bool {
 func (r *relay) checkWithheldTokens() error {
 	isChat := r.call.job.Endpoint == protocol.EndpointChatCompletions
 	for index, choice := range r.assembler.choices {
-		if err := r.restoreWithheldText(index, choice); err != nil {
-			return err
-		}
+		r.restoreWithheldText(index, choice)
 		count := r.counter.sequences.getValue(index).countWithheldTokens(isChat)
 		if count > maxIncompleteCharacterTokens {
 			const format = `{"message":"the last %d tokens of choice %d are not complete UTF-8"}`

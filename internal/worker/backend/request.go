@@ -29,7 +29,7 @@ type rewrittenRequest struct {
 	hasTools bool
 	// ignoresClose says that the server would continue the request after its connection closed.
 	ignoresClose bool
-	// mayWithholdText says that the stream of a unary job may lack the start of a stop string.
+	// mayWithholdText says that the stream of a unary text completion may lack the start of a stop string.
 	mayWithholdText bool
 	// The fields below name the parts of a stream that the agent asked for and the tenant did not.
 	hidesUsage, hidesEventUsage, hidesEventTimings, hidesPromptProgress, hidesLogprobs bool

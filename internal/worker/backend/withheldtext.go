@@ -1,9 +1,6 @@
 package backend
 
 import (
-	"fmt"
-	"net/http"
-
 	"github.com/tidwall/gjson"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -33,8 +30,8 @@ func (o jsonObject) hasLongStopString() bool {
 // requestWithheldText takes a unary request that runs as a stream on llama.cpp. A text completion has an event for
 // a withheld token, whose probabilities show its text. A chat has none.
 func (r *rewrittenRequest) requestWithheldText(fields *jsonObject, endpoint protocol.Endpoint) {
-	r.mayWithholdText = fields.hasLongStopString()
-	if r.mayWithholdText && endpoint == protocol.EndpointCompletions && !fields.hasValue("logprobs", "n_probs") {
+	r.mayWithholdText = endpoint == protocol.EndpointCompletions && fields.hasLongStopString()
+	if r.mayWithholdText && !fields.hasValue("logprobs", "n_probs") {
 		fields.setField("n_probs", withheldTokenCandidates)
 		fields.setField("post_sampling_probs", "true") // The others need a pass over the whole vocabulary.
 		r.hidesLogprobs = true
@@ -62,24 +59,10 @@ func (r *relay) recordWithheldText(d *document, hasContent bool) {
 	}
 }
 
-// restoreWithheldText completes a choice that the token limit has ended, or fails if its last text is unknown.
-func (r *relay) restoreWithheldText(index int64, choice *assembledChoice) error {
+// restoreWithheldText completes a choice that the token limit has ended, as far as its last text is known.
+func (r *relay) restoreWithheldText(index int64, choice *assembledChoice) {
 	sequence, withheld := r.counter.sequences.getValue(index), r.withheld.getValue(index)
-	if !r.request.mayWithholdText || !sequence.end.isTruncated || !sequence.end.isCounted {
-		return nil
-	}
-	tokenCount := sequence.end.streamedTokens
-	if r.call.job.Endpoint == protocol.EndpointChatCompletions {
-		tokenCount = sequence.tokens
-	}
-	if withheld.knownTokens < tokenCount {
-		const format = `{"message":"the token limit ended choice %d within what may be a \"stop\" string, and the model ` +
-			`server withheld its last %d tokens: retry with another \"max_tokens\", or with \"stream\""}`
-		body := fmt.Appendf(nil, format, index, tokenCount-withheld.knownTokens)
-		return &serverError{status: http.StatusInternalServerError, body: body}
-	}
-	if len(withheld.text) > 0 {
+	if sequence.end.isTruncated && sequence.end.isCounted && len(withheld.text) > 0 {
 		r.assembler.appendText(choice.fields, "text", gjson.Result{Type: gjson.String, Str: string(withheld.text)})
 	}
-	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 func TestPreemptibleUnaryResponseOfLlamaCppKeepsItsEnd(t *testing.T) {
@@ -32,18 +33,33 @@ func TestPreemptibleUnaryResponseOfLlamaCppKeepsItsEnd(t *testing.T) {
 	}
 }
 
-func TestPreemptibleUnaryChatOfLlamaCppFailsOnlyIfItsEndIsWithheld(t *testing.T) {
+func TestUnaryRequestThatIsCutWithinAStopStringCompletes(t *testing.T) {
 	t.Parallel()
 	config, _ := startLlamaServer(t)
 	config.ExtraFields = []string{"grammar"}
 	f := startFixture(t, config, 2, time.Second)
-	for index, expected := range []string{"", "xy", "", "", "xyabc", "xyabc"} {
+	for index, expectedPattern := range []string{"^x?$", "^xy$", "^xya?$", "^xy(ab)?$", "^xyabc$", "^xyabc$"} {
 		result, _ := f.runChat(
 			llamaChat + fmt.Sprintf(`"grammar":"root ::= \"xyabc\"","stop":["xz","abd"],"n":2,"max_tokens":%d}`, index+1))
-		require.Equal(t, expected != "", result.Outcome.Billed, "max_tokens %d: %s", index+1, result.Body)
-		require.Equal(t, expected, gjson.GetBytes(result.Body, "choices.1.message.content").Str)
-		if expected == "" {
-			require.Contains(t, string(result.Body), "withheld its last")
-		}
+		require.True(t, result.Outcome.Billed, "max_tokens %d: %s", index+1, result.Body)
+		require.Regexp(t, expectedPattern, gjson.GetBytes(result.Body, "choices.1.message.content").Str)
 	}
+	for _, token := range []string{"1", "229"} { // BOS has no text, and token 229 is a lead byte.
+		result, _ := f.waitForResult(f.submitRequest(protocol.EndpointCompletions,
+			`{"prompt":"a","stop":["###"],"max_tokens":1,"logit_bias":{"`+token+`":100}}`))
+		require.True(t, result.Outcome.Billed, "token %s: %s", token, result.Body)
+	}
+}
+
+func TestPreemptibleUnaryChatOfLlamaCppKeepsItsEnd(t *testing.T) {
+	t.Parallel()
+	const reason = "the response lacks the start of a stop string"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		config, _ := startLlamaServer(t)
+		config.ExtraFields = []string{"grammar"}
+		f := startFixture(t, config, 2, time.Second)
+		result, _ := f.runChat(llamaChat + `"grammar":"root ::= \"xabc\"","stop":["abd"],"max_tokens":3}`)
+		require.True(t, result.Outcome.Billed)
+		require.Equal(t, "xab", gjson.GetBytes(result.Body, "choices.0.message.content").Str, reason)
+	})
 }
