@@ -84,7 +84,7 @@ func checkOllamaPattern(pattern string) error {
 		var err error
 		switch {
 		case strings.HasPrefix(token, "(?"):
-			err = fmt.Errorf(`it has the group %q, and only "(" is supported`, token)
+			err = fmt.Errorf(`it has the group %.20q, and only "(" is supported`, token)
 		case token == "[^]":
 			err = errors.New(`it has the class "[^]", which is not supported: write "."`)
 		case token[0] == '[':

@@ -30,6 +30,13 @@ var unicodeProperty = regexp.MustCompile(`(\\[pP])\{[A-Za-z][A-Za-z_=]*\}`)
 // leadingInteger matches the part of a reference's segment that the converter reads as an index.
 var leadingInteger = regexp.MustCompile(`^[[:space:]]*[+-]?[0-9]+`)
 
+var (
+	// dataKeywords have instances as their values, not schemas.
+	dataKeywords = buildSet("examples example default const enum")
+	// containerKeywords have a value of which the converter reads every member as a schema, whatever its name.
+	containerKeywords = buildSet("properties allOf anyOf oneOf")
+)
+
 // schemaChecker finds the JSON schemas on which llama.cpp's conversion to a grammar crashes or never ends.
 type schemaChecker struct {
 	// isLlamaCpp allows what that server is known to survive, and Ollama's older converter is not.
@@ -42,6 +49,8 @@ type schemaChecker struct {
 	root         any
 	// isReferenceOpen has each visited $ref of root, and whether its visit is still in progress.
 	isReferenceOpen map[string]bool
+	// hasDataReference says that the path of a visited $ref has one of dataKeywords.
+	hasDataReference bool
 }
 
 func (s *schemaChecker) checkSchema(schema gjson.Result) {
@@ -53,35 +62,40 @@ func (s *schemaChecker) checkSchema(schema gjson.Result) {
 		s.err = fmt.Errorf("the request's JSON schemas exceed %d bytes", maxSchemaBytes)
 		return
 	}
-	s.root, s.isReferenceOpen = nil, map[string]bool{}
+	s.root, s.isReferenceOpen, s.hasDataReference = nil, map[string]bool{}, false
 	if s.err = json.Unmarshal([]byte(schema.Raw), &s.root); s.err == nil {
-		s.err = s.checkValue(s.root)
+		s.err = s.checkValue(s.root, "", false)
+	}
+	if s.err == nil && s.hasDataReference {
+		s.err = s.checkValue(s.root, "", false) // The first pass may have met the reference after its target.
 	}
 	if s.err == nil {
 		s.err = s.checkGrammar()
 	}
 }
 
-// checkValue visits every object, because a $ref can make any of them a schema.
-func (s *schemaChecker) checkValue(value any) (err error) {
+// checkValue visits every object, because a $ref can make any of them a schema. name is the key of value.
+// isData says that value is within one of dataKeywords, where the converter only resolves references.
+func (s *schemaChecker) checkValue(value any, name string, isData bool) (err error) {
 	switch value := value.(type) {
 	case []any:
 		for index := 0; index < len(value) && err == nil; index++ {
-			err = s.checkValue(value[index])
+			err = s.checkValue(value[index], "", isData)
 		}
 	case map[string]any:
-		if err := s.checkBounds(value); err != nil {
+		mayBeSchema := !isData || s.hasDataReference
+		if err := s.checkBounds(value); err != nil && mayBeSchema {
 			return err
 		}
 		for key, member := range value {
 			text, isText := member.(string)
 			switch {
-			case isText && key == "pattern":
+			case isText && key == "pattern" && mayBeSchema:
 				err = s.checkPattern(text)
 			case isText && key == "$ref":
 				err = s.checkReference(text, 0)
 			default:
-				err = s.checkValue(member)
+				err = s.checkValue(member, key, isData || dataKeywords[key] && !containerKeywords[name])
 			}
 			if err != nil {
 				break
@@ -139,6 +153,9 @@ func (s *schemaChecker) checkReference(reference string, depth int) error {
 			reference, maxReferenceDepth)
 	case isVisited:
 		return nil
+	}
+	for name := range strings.SplitSeq(reference, "/") {
+		s.hasDataReference = s.hasDataReference || dataKeywords[name]
 	}
 	s.isReferenceOpen[reference] = true
 	defer func() { s.isReferenceOpen[reference] = false }()
@@ -226,6 +243,9 @@ func scanPattern(pattern string) error {
 		}
 		switch token := pattern[:length]; token[0] {
 		case '(':
+			if isSkippedGroup(token) {
+				break // A quantifier after it applies to the term before it.
+			}
 			if groups = append(groups, newPatternGroup(patternTerm{})); len(groups) > maxPatternDepth {
 				return fmt.Errorf("it nests over %d groups", maxPatternDepth)
 			}
@@ -311,12 +331,35 @@ func cutCharacter(text string) (character rune, rest string) {
 	}
 }
 
+// isSkippedGroup reports whether pattern starts with a group that llama.cpp omits: a lookaround, a name or flags.
+func isSkippedGroup(pattern string) bool {
+	return strings.HasPrefix(pattern, "(?") && !strings.HasPrefix(pattern, "(?:")
+}
+
+// measureSkippedGroup returns the length of the first group. Like the converter, it counts parentheses within a class.
+func measureSkippedGroup(pattern string) int {
+	depth := 0
+	for index := 0; index < len(pattern); index++ {
+		switch pattern[index] {
+		case '\\':
+			index++
+		case '(':
+			depth++
+		case ')':
+			if depth--; depth == 0 {
+				return index + 1
+			}
+		}
+	}
+	return len(pattern)
+}
+
 // measurePatternToken returns the length of the first token, or 0 if that is an unmatched bracket or backslash.
 func measurePatternToken(pattern string) int {
-	for _, opening := range []string{"(?:", "(?=", "(?!", "(?<=", "(?<!", "(?<"} {
-		if strings.HasPrefix(pattern, opening) {
-			return len(opening)
-		}
+	if isSkippedGroup(pattern) {
+		return measureSkippedGroup(pattern)
+	} else if strings.HasPrefix(pattern, "(?:") {
+		return len("(?:")
 	}
 	switch pattern[0] {
 	case ']', '}':

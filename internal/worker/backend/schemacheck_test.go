@@ -1,0 +1,54 @@
+package backend
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+// checkLlamaServerSchemas requires that llama.cpp serves each of harmlessSchemas, and gets none of fatalSchemas.
+func checkLlamaServerSchemas(t *testing.T, harmlessSchemas, fatalSchemas []string) {
+	config, _ := startLlamaServer(t)
+	f := startFixture(t, config, 2, time.Second)
+	runSchema := func(schema string) protocol.Result {
+		body := `{"prompt":"a","max_tokens":1,"json_schema":` + schema + `}`
+		result, _ := f.waitForResult(f.submitRequest(protocol.EndpointCompletions, body))
+		return result
+	}
+	for _, schema := range harmlessSchemas {
+		result := runSchema(schema)
+		assert.True(t, result.Outcome.Billed, "%s: %s", schema, result.Body)
+	}
+	for _, schema := range fatalSchemas {
+		result := runSchema(schema)
+		require.EqualValues(t, 400, result.Outcome.BackendStatus, schema)
+		require.Contains(t, string(result.Body), "the schema's", schema)
+	}
+}
+
+func TestPatternIsCheckedWithoutTheGroupsThatLlamaCppSkips(t *testing.T) {
+	t.Parallel()
+	checkLlamaServerSchemas(t, []string{
+		`{"pattern":"^(?i)abc$"}`, `{"pattern":"^(?=.*[A-Z])(?!(a*)*\\))[a-zA-Z]{8,}$"}`, `{"pattern":"^(?:ab)+$"}`,
+	}, []string{
+		`{"pattern":"^(?=a)+b$"}`, `{"pattern":"^(?<name>a){2}$"}`, `{"pattern":"^((?!a))*$"}`, `{"pattern":"^(?=[)])a$"}`,
+		`{"pattern":"^((((a?(?!b)){40}){40}){40}){40}b$"}`,
+	})
+}
+
+func TestInstanceInASchemaIsCheckedOnlyIfItIsReferenced(t *testing.T) {
+	t.Parallel()
+	const fatal = `{"pattern":"^*$"}`
+	checkLlamaServerSchemas(t, []string{
+		`{"type":"object","examples":[` + fatal + `]}`, `{"const":` + fatal + `}`,
+		`{"properties":{"a":{"type":"object","default":{"minLength":5,"maxLength":1}}}}`,
+	}, []string{
+		`{"properties":{"examples":` + fatal + `}}`, `{"examples":[` + fatal + `],"items":{"$ref":"#/examples/0"}}`,
+		`{"allOf":{"default":{"properties":{"a":` + fatal + `}}}}`,
+		`{"$defs":{"default":` + fatal + `},"items":{"$ref":"#/$defs/default"}}`,
+	})
+}
