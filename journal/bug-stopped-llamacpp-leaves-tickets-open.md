@@ -9,5 +9,8 @@
 - **Immediate replacement:** A third tester (a model) started the new server 20 ms after the signal. No two checks were refused, and 3 of 3 tickets were open after 20 s.
   The worker now reads `media_marker` from `/props`, which each process chooses at random. 2 s after it changes, the unary requests from before the change fail, unbilled.
   If an earlier marker returns, a proxy has several servers, and the check ends.
-- **Its cost:** One more request in each health interval. A request that an old server would still finish behind a switched proxy fails too, as can a long one that reaches the new server before the check does. A server with a fixed marker is not covered.
+- **Its cost:** One more request in each health interval. A long request that reaches the new server before the check does can fail too. A server with a fixed marker is not covered.
 - **Its tests:** `TestImmediatelyReplacedLlamaServerFailsItsUnaryRequests`, `TestOnlyRequestsOfAReplacedProcessAreFailed`.
+- **Its regression:** A fourth tester (a model) showed that HAProxy's failback failed an assured request on the healthy backup: a new marker does not prove that the old process has stopped.
+  The check now has a connection of its own, and acts only if that was dropped without notice just before the change (`TestProxySwitchBetweenLiveServersFailsNoRequest`).
+- **Open:** An HTTP proxy keeps that connection whether the old server has stopped or not, so the worker cannot tell, and waits. Expected to fail: `TestLlamaServerThatStopsBehindAProxyFailsItsUnaryRequests`.

@@ -166,7 +166,7 @@ func (b *Backend) learnProfile(ctx context.Context) (*profile, error) {
 	}
 	b.learnProgressSource(ctx, p)
 	if p.usesLlamaCppServer() {
-		p.addsBOSToken, p.processID = b.checkBOSToken(ctx), b.fetchProcessID(ctx)
+		p.addsBOSToken, p.processID = b.checkBOSToken(ctx), b.fetchProcessID(ctx, b.client)
 	}
 	if !p.usesLlamaCppServer() && p.progress != progressOllama { // Those two ignore the field.
 		_, err = b.sendProbe(ctx, b.buildProbe(p, 1, probeFields{cacheSaltField: "probe"}))

@@ -7,13 +7,18 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/worker/backend/httpclient"
 	"github.com/floorguard/floorguard/internal/worker/core"
 )
 
 // runReplacementChecks fails the unary requests of a llama.cpp process that another has replaced too fast for the
 // health checks. After SIGTERM the old one keeps their connections open, and never answers.
+// It does close the idle connection of these checks, which a proxy that switches between live servers keeps.
 func (b *Backend) runReplacementChecks(ctx context.Context) {
+	defer b.processClient.CloseIdleConnections(0)
 	var currentID string
+	// droppedCount is that of processClient before currentID's latest answer, or -1 before its first.
+	droppedCount := -1
 	seenIDs := map[string]bool{}
 	// replacedAt is when currentID first answered in place of another, or 0 once that has been handled.
 	var replacedAt protocol.Time
@@ -25,13 +30,21 @@ func (b *Backend) runReplacementChecks(ctx context.Context) {
 		if currentID == "" {
 			currentID, seenIDs[p.processID] = p.processID, true
 		}
-		switch id := b.fetchProcessID(ctx); {
-		case id == "":
+		previousCount, countBeforeCheck := droppedCount, b.processClient.CountDroppedConnections()
+		id := b.fetchProcessID(ctx, b.processClient)
+		b.processClient.CloseIdleConnections(httpclient.IdleTimeout)
+		if id == "" {
+			continue
+		}
+		droppedCount = countBeforeCheck
+		switch {
 		case id != currentID && seenIDs[id]:
 			return // A proxy spreads the requests over several processes, so a change shows nothing.
 		case id != currentID:
 			currentID, seenIDs[id] = id, true
-			b.driver.Update(func(now protocol.Time, _ *core.Host) { replacedAt = now })
+			if b.processClient.CountDroppedConnections() > previousCount {
+				b.driver.Update(func(now protocol.Time, _ *core.Host) { replacedAt = now })
+			}
 		case replacedAt != 0:
 			b.driver.Update(func(now protocol.Time, _ *core.Host) {
 				// The wait lets a request end that has reached the new process before this check did.
@@ -56,8 +69,8 @@ func (b *Backend) closeReplacedCalls(processID string, replacedAt protocol.Time)
 }
 
 // fetchProcessID returns the marker for media that llama.cpp chooses at random when it starts, or "".
-func (b *Backend) fetchProcessID(ctx context.Context) string {
-	result, err := b.client.fetchReply(ctx, message{path: "/props"}, b.config.ProbeTimeout)
+func (b *Backend) fetchProcessID(ctx context.Context, httpClient client) string {
+	result, err := httpClient.fetchReply(ctx, message{path: "/props"}, b.config.ProbeTimeout)
 	if err != nil || result.status != http.StatusOK {
 		return ""
 	}

@@ -10,12 +10,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
-func TestOnlyRequestsOfAReplacedProcessAreFailed(t *testing.T) {
-	t.Parallel()
-	var processID, checkCount atomic.Int64
-	server := &engine{release: make(chan struct{})}
+// replaceableServer is a mock of llama.cpp whose requests wait for release.
+type replaceableServer struct {
+	engine
+	processID, checkCount atomic.Int64
+	// isStopping makes each check lose its connection.
+	isStopping atomic.Bool
+}
+
+func startReplaceableServer(t *testing.T) (*replaceableServer, *fixture) {
+	server := &replaceableServer{engine: engine{release: make(chan struct{})}}
 	config := startMock(t, func(writer http.ResponseWriter, request *http.Request) {
 		readBody(request)
 		server.waitForRelease(request)
@@ -23,22 +30,63 @@ func TestOnlyRequestsOfAReplacedProcessAreFailed(t *testing.T) {
 	}, map[string]http.HandlerFunc{
 		"/slots": server.serveProgress,
 		"/props": func(writer http.ResponseWriter, _ *http.Request) {
-			checkCount.Add(1)
-			writeFlushed(writer, fmt.Sprintf(`{"media_marker":"%d"}`, processID.Load()))
+			server.checkCount.Add(1)
+			if server.isStopping.Load() {
+				panic(http.ErrAbortHandler)
+			}
+			writeFlushed(writer, fmt.Sprintf(`{"media_marker":"%d"}`, server.processID.Load()))
 		},
 	})
 	f := startFixture(t, config, 3, 0)
+	server.waitForChecks(f)
+	return server, f
+}
+
+func (s *replaceableServer) waitForChecks(f *fixture) {
+	expectedCount := s.checkCount.Load() + 20
+	f.waitUntil("checks of the process", func() bool { return s.checkCount.Load() >= expectedCount })
+}
+
+func TestProxySwitchBetweenLiveServersFailsNoRequest(t *testing.T) {
+	t.Parallel()
+	server, f := startReplaceableServer(t)
+	id := f.submitRequest(protocol.EndpointEmbeddings, `{"input":"a"}`)
+	server.processID.Store(1)
+	server.waitForChecks(f)
+	f.requireHealthyFor(f.backend.config.StallTimeout)
+	server.waitForChecks(f)
+	close(server.release)
+	result, _ := f.waitForResult(id)
+	require.True(t, result.Outcome.Billed)
+}
+
+func TestLlamaServerThatStopsBehindAProxyFailsItsUnaryRequests(t *testing.T) {
+	t.Parallel()
+	const reason = "the request of the stopped server is still open"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		server, f := startReplaceableServer(t)
+		f.submitRequest(protocol.EndpointEmbeddings, `{"input":"a"}`)
+		server.processID.Store(1)
+		require.Eventually(t, func() bool { return !f.backend.hasCalls() }, 5*time.Second, 10*time.Millisecond, reason)
+	})
+}
+
+func TestOnlyRequestsOfAReplacedProcessAreFailed(t *testing.T) {
+	t.Parallel()
+	server, f := startReplaceableServer(t)
 	earlier := f.submitRequest(protocol.EndpointEmbeddings, `{"input":"a"}`)
-	processID.Store(1)
-	expectedCount := checkCount.Load() + 20
-	f.waitUntil("checks of the new process", func() bool { return checkCount.Load() >= expectedCount })
+	server.isStopping.Store(true)
+	server.waitForChecks(f)
+	server.processID.Store(1)
+	server.isStopping.Store(false)
+	server.waitForChecks(f)
 	later := f.submitRequest(protocol.EndpointEmbeddings, `{"input":"a"}`)
 	result, _ := f.waitForResult(earlier)
 	require.Equal(t, protocol.CodeWorkerError, result.Outcome.Cause)
 	require.False(t, result.Outcome.Billed || result.Outcome.NeverStarted)
 
-	processID.Store(0) // Both processes run behind a proxy.
-	f.requireHealthyFor(config.StallTimeout + 200*time.Millisecond)
+	server.processID.Store(0) // Both processes run behind a proxy.
+	f.requireHealthyFor(f.backend.config.StallTimeout + 200*time.Millisecond)
 	close(server.release)
 	result, _ = f.waitForResult(later)
 	require.True(t, result.Outcome.Billed)

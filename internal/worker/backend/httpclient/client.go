@@ -49,9 +49,11 @@ type Client struct {
 	loop              *eventloop.Loop
 	address, rootPath string
 
-	// mutex protects idle, and the fields that link an Exchange and its connection.
+	// mutex protects idle, droppedCount, and the fields that link an Exchange and its connection.
 	mutex sync.Mutex
 	idle  []*connection // oldest first
+	// droppedCount counts the connections that the server or the network has ended without notice.
+	droppedCount int
 }
 
 // Request is a POST request with a JSON body, or a GET request if Body is nil.
@@ -261,4 +263,11 @@ func (c *Client) CloseIdleConnections(minIdleTime time.Duration) {
 		closedCount++
 	}
 	c.idle = slices.Delete(c.idle, 0, closedCount)
+}
+
+// CountDroppedConnections returns how many connections the server or the network has ended without notice.
+func (c *Client) CountDroppedConnections() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.droppedCount
 }
