@@ -16,7 +16,7 @@ var errGrammarRefused = errors.New(`the field "grammar" can crash this model ser
 	`use "response_format", or ask the operator to list it in the worker's --backend-extra-fields`)
 
 // checkFatalInputs refuses the inputs that are known to crash llama.cpp, or to make it loop without end.
-func (o jsonObject) checkFatalInputs(p *profile, endpoint protocol.Endpoint) error {
+func (o *jsonObject) checkFatalInputs(p *profile, endpoint protocol.Endpoint) error {
 	if !p.usesLlamaCppServer() {
 		return nil
 	}
@@ -52,7 +52,7 @@ func (b *Backend) checkBOSToken(ctx context.Context) bool {
 	return err == nil && gjson.GetBytes(result.body, "tokens.0").Exists()
 }
 
-func (o jsonObject) checkLlamaCppInputs(p *profile, endpoint protocol.Endpoint) error {
+func (o *jsonObject) checkLlamaCppInputs(p *profile, endpoint protocol.Endpoint) error {
 	promptField := "prompt"
 	if endpoint == protocol.EndpointEmbeddings {
 		promptField = "input"
@@ -65,17 +65,24 @@ func (o jsonObject) checkLlamaCppInputs(p *profile, endpoint protocol.Endpoint) 
 	if mode.Type != gjson.Null && (mode.Type != gjson.Number || !slices.Contains([]float64{0, 1, 2}, mode.Num)) {
 		return errors.New(`the field "mirostat" must be 0, 1 or 2`)
 	}
+	if err := o.checkSequenceBreakers(); err != nil {
+		return err
+	}
 	// A grammar that has ended allows only the EOS token, and the server aborts if it has to choose another.
 	hasFormat := o.hasValue("response_format") &&
 		getLastMember(gjson.Parse(o.getField("response_format")), "type").Str != "text"
-	if !hasFormat && !o.hasGrammar() && !o.hasValue("json_schema", "tools") {
+	mayCallTool := o.hasValue("tools") && gjson.Parse(o.getField("tool_choice")).Str != "none"
+	if !hasFormat && !mayCallTool && !o.hasGrammar() && !o.hasValue("json_schema") {
 		return nil
 	}
 	if o.hasValue("ignore_eos") || hasInfiniteBias(gjson.Parse(o.getField("logit_bias"))) {
 		return errors.New(`"ignore_eos", or a "logit_bias" that is not a number from -10000 to 10000, ` +
 			`cannot be combined with "response_format", "grammar", "json_schema" or "tools"`)
 	}
-	return nil
+	if err := o.checkSamplingRanges(llamaCppSamplingRanges); err != nil {
+		return err
+	}
+	return o.prepareConstrainedSampling()
 }
 
 // hasEmptyPrompt reports whether a prompt, or one in a list, may have no token. maxDepth bounds the levels of lists.

@@ -43,6 +43,11 @@ func (o *jsonObject) checkOllamaFormat() error {
 		return errors.New(`the field "response_format" must be an object with a string "type" and an object "json_schema"`)
 	}
 	formatType := strings.ToLower(strings.TrimSpace(format.Type))
+	if formatType != "text" {
+		if err := o.prepareConstrainedSampling(); err != nil {
+			return err
+		}
+	}
 	if format.JSONSchema == nil || formatType != "json_schema" && formatType != "" {
 		return nil
 	}
