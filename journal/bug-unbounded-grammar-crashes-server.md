@@ -8,3 +8,4 @@
   It decodes `response_format` with the decoder that Ollama uses. Both servers then served 256 of 256 generated schemas of ordinary keywords; 84 were padded.
 - **Cost.** A grammar somewhat below the limit can be refused. So is the exact range of an int64, which llama.cpp refuses itself, and on whose rounded spelling it loops.
 - **Test.** `TestOllamaServesALongGrammarInAnySpelling`, `TestOllamaGetsNoSchemaWithAnUnboundedGrammar`, `TestLlamaServerSurvivesSchemasWithUnboundedGrammars`, `TestLlamaCppInputIsCheckedByTheLastOfRepeatedKeys`.
+- **Regression.** An independent tester (a model) of this fix showed that the worker refused 66 integers with bounds of 16 digits for Ollama. It counted about n² alternatives for a bound of n digits, where the rule has about n²/2. 100 now pass (`TestOllamaServesASchemaWithManyWideIntegers`).

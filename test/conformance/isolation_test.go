@@ -287,3 +287,19 @@ func TestOllamaServesALongGrammarInAnySpelling(t *testing.T) {
 		c.requireCompletion(call{tenant: assured, path: chatPath, fields: fields})
 	}
 }
+
+func TestOllamaServesASchemaWithManyWideIntegers(t *testing.T) {
+	c := startCluster(t, pool{
+		urls: []string{startOllama(t).url}, slots: serverSlots, capacityRPS: 20, floorRPS: 10, deadline: time.Minute,
+	})
+	// The digit 8 in a lower bound gives the longest rule.
+	for _, bounds := range []string{
+		`"minimum":-9007199254740991,"maximum":9007199254740991`, `"maximum":898989898989898989`,
+		`"minimum":1888888888888888,"maximum":9888888888888888`, `"minimum":-909090909090909090`,
+		`"minimum":555555555555555`, `"maximum":-555555555555555`, `"minimum":-8888,"maximum":8888`,
+	} {
+		schema := `{"prefixItems":[` + strings.Repeat(`{"type":"integer",`+bounds+`},`, 100) + `{}]}`
+		c.requireCompletion(call{tenant: assured, path: chatPath, fields: greeting +
+			`"max_tokens":2,"response_format":{"type":"json_schema","json_schema":{"name":"x","schema":` + schema + `}}`})
+	}
+}

@@ -176,13 +176,14 @@ func checkOpenIntegerRange(schema map[string]any) error {
 	return nil
 }
 
-// measureIntegerRange bounds the length of a range's rule, which has an alternative for each digit of each length.
+// measureIntegerRange bounds the length of a range's rule, which has an alternative for each digit of each length,
+// and up to two more for each digit of a bound.
 func measureIntegerRange(schema map[string]any) (byteCount int) {
 	const bytesPerAlternative, maxDigits = 28, 20
 	for _, keyword := range []string{"minimum", "exclusiveMinimum", "maximum", "exclusiveMaximum"} {
 		if bound, isNumber := schema[keyword].(float64); isNumber {
 			digitCount := min(int(math.Log10(math.Abs(bound)+2))+1, maxDigits)
-			byteCount += bytesPerAlternative * (digitCount + 1) * (digitCount + 1)
+			byteCount += bytesPerAlternative * (digitCount + 1) * (digitCount + 4) / 2
 		}
 	}
 	return byteCount

@@ -5,7 +5,7 @@ import "strings"
 const (
 	// maxAmbiguousTransitions bounds the transitions that one character can take in a pattern's automaton. The server
 	// compares the result of each with all earlier ones, on the thread that generates for every slot.
-	maxAmbiguousTransitions = 4096
+	maxAmbiguousTransitions = 5120
 	// maxTermCount is where the counts of a patternTerm saturate, so that their products fit an int64.
 	maxTermCount = 1 << 15
 )

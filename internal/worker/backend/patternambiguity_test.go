@@ -38,6 +38,7 @@ func TestAmbiguousPatternKeepsLlamaCppLive(t *testing.T) {
 		`^((` + group + `:){7}` + group + `|(` + group + `:){1,7}:|(` + group + `:){1,4}(:` + group + `){1,3})$`,
 		`^([A-Za-z0-9+/]{4})*([A-Za-z0-9+/]{2}==|[A-Za-z0-9+/]{3}=)?$`, `^(/[^/]{1,255}){1,100}/?$`,
 		`^https?://(www\.)?[-a-z0-9@:%._+~#=]{1,256}\.[a-z0-9]{1,6}([-a-z0-9@:%_+.~#?&/=]*)$`, `^(.{0,120}\n){1,500}$`,
+		`^(.{1,80}\n?){1,20}$`, `^([a-z0-9_]{1,32},?){1,50}$`,
 	} {
 		result := runPattern(pattern)
 		assert.True(t, result.Outcome.Billed, "%s: %s", pattern, result.Body)
