@@ -31,8 +31,7 @@ func (b *Backend) runReplacementChecks(ctx context.Context) {
 			currentID, seenIDs[p.processID] = p.processID, true
 		}
 		previousCount, countBeforeCheck := droppedCount, b.processClient.CountDroppedConnections()
-		id := b.fetchProcessID(ctx, b.processClient)
-		b.processClient.CloseIdleConnections(httpclient.IdleTimeout)
+		id := b.watchProcess(ctx)
 		if id == "" {
 			continue
 		}
@@ -55,6 +54,19 @@ func (b *Backend) runReplacementChecks(ctx context.Context) {
 			})
 		}
 	}
+}
+
+// watchProcess is fetchProcessID, repeated if that leaves no connection whose end would show the process's stop.
+func (b *Backend) watchProcess(ctx context.Context) (processID string) {
+	const maxAttemptCount = 3
+	for range maxAttemptCount {
+		processID = b.fetchProcessID(ctx, b.processClient)
+		b.processClient.CloseIdleConnections(httpclient.IdleTimeout)
+		if processID == "" || b.processClient.CountIdleConnections() > 0 {
+			break
+		}
+	}
+	return processID
 }
 
 // closeReplacedCalls closes the unary requests that may have gone to a process before the one with processID.

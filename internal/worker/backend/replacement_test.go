@@ -19,9 +19,11 @@ type replaceableServer struct {
 	processID, checkCount atomic.Int64
 	// isStopping makes each check lose its connection.
 	isStopping atomic.Bool
+	// closesConnection makes the next check end its connection with notice, as llama.cpp does after 100 requests.
+	closesConnection atomic.Bool
 }
 
-func startReplaceableServer(t *testing.T) (*replaceableServer, *fixture) {
+func startReplaceableMock(t *testing.T) (*replaceableServer, Config) {
 	server := &replaceableServer{engine: engine{release: make(chan struct{})}}
 	config := startMock(t, func(writer http.ResponseWriter, request *http.Request) {
 		readBody(request)
@@ -34,9 +36,17 @@ func startReplaceableServer(t *testing.T) (*replaceableServer, *fixture) {
 			if server.isStopping.Load() {
 				panic(http.ErrAbortHandler)
 			}
+			if server.closesConnection.Swap(false) {
+				writer.Header().Set("Connection", "close")
+			}
 			writeFlushed(writer, fmt.Sprintf(`{"media_marker":"%d"}`, server.processID.Load()))
 		},
 	})
+	return server, config
+}
+
+func startReplaceableServer(t *testing.T) (*replaceableServer, *fixture) {
+	server, config := startReplaceableMock(t)
 	f := startFixture(t, config, 3, 0)
 	server.waitForChecks(f)
 	return server, f
@@ -90,4 +100,13 @@ func TestOnlyRequestsOfAReplacedProcessAreFailed(t *testing.T) {
 	close(server.release)
 	result, _ = f.waitForResult(later)
 	require.True(t, result.Outcome.Billed)
+}
+
+func TestProcessCheckReconnectsAfterAnAnnouncedClose(t *testing.T) {
+	server, config := startReplaceableMock(t)
+	b := newFixture(t, config, 1, 0).backend
+	defer b.processClient.CloseIdleConnections(0)
+	server.closesConnection.Store(true)
+	require.Equal(t, "0", b.watchProcess(t.Context()))
+	require.Greater(t, server.checkCount.Load(), int64(1))
 }

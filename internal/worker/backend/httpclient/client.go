@@ -271,3 +271,15 @@ func (c *Client) CountDroppedConnections() int {
 	defer c.mutex.Unlock()
 	return c.droppedCount
 }
+
+// CountIdleConnections returns how many open connections have no exchange.
+func (c *Client) CountIdleConnections() (count int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, conn := range c.idle {
+		if !conn.isClosed {
+			count++
+		}
+	}
+	return count
+}
