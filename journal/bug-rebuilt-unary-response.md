@@ -24,3 +24,6 @@
 The server sends no event while its output ends in incomplete UTF-8. Three lead bytes give a chat stream with only its final event, and a unary 500. The first three bytes of a valid character
 are withheld alike, so no reader of the stream can tell the two apart. Failing every such response would fail ordinary text that is cut within an emoji, and a unary request cannot be preempted.
 Expected to fail: `TestPreemptibleUnaryChatOfLlamaCppFailsOnInvalidUTF8`.
+
+An independent tester (a model) of clients showed that the server's parser of tool calls withholds a token such as `<` too. That token has no event, so its `logprobs` entry never leaves the server,
+and neither does its text if the output ends there. Only a unary request has them. Expected to fail: `TestPreemptibleUnaryChatWithToolsKeepsItsLogprobs`.

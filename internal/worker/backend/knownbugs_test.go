@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/testing/knownbug"
+	"github.com/floorguard/floorguard/internal/worker/core"
 )
 
 func TestPreemptibleUnaryChatOfLlamaCppFailsOnInvalidUTF8(t *testing.T) {
@@ -108,5 +110,85 @@ func TestCachedPromptDoesNotHoldAClosedSlot(t *testing.T) {
 	const reason = "the slot is held for the time of an uncached prompt"
 	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
 		require.Less(t, cancelUnaryChat(t, protocol.RequestSize{PromptTokens: 2000}, 0), 2*time.Second, reason)
+	})
+}
+
+func TestLongPromptFailsNoOtherRequestInAUnifiedCache(t *testing.T) {
+	t.Parallel()
+	const reason = "a best-effort prompt has failed a conforming request"
+	knownbug.ExpectIntermittentFailure(t, "if the prompt arrives before the stream's end", func(t *testing.T) {
+		config, _ := startLlamaServer(t, "--kv-unified", "--ctx-size", "2048")
+		f := startFixture(t, config, 2, time.Second)
+		f.priority = protocol.PriorityConforming
+		id := f.submitRequest(protocol.EndpointCompletions, `{"prompt":"a","max_tokens":2000,"stream":true}`)
+		f.waitUntil("20 tokens", func() bool { return strings.Count(f.replies.Streams[id], "data: ") > 20 })
+		f.priority = protocol.PriorityBestEffort
+		f.submitRequest(protocol.EndpointCompletions, `{"max_tokens":1,"prompt":"`+strings.Repeat("b", 2030)+`"}`)
+		result, _ := f.waitForResult(id)
+		require.True(t, result.Outcome.Billed, "%s: %s", reason, result.Body)
+	})
+}
+
+func TestRepetitionPenaltyOnAForcedOutputKeepsLlamaCppLive(t *testing.T) {
+	t.Parallel()
+	const reason = "the server has aborted"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		config, _ := startLlamaServer(t)
+		f := startFixture(t, config, 2, time.Second)
+		result, _ := f.waitForResult(f.submitRequest(protocol.EndpointCompletions, `{"prompt":"a","max_tokens":400,`+
+			`"dry_multiplier":0.8,"temperature":0.5,"top_p":1,"min_p":0,"seed":1,`+
+			`"json_schema":{"const":"`+strings.Repeat("1", 300)+`"}}`))
+		require.NotEqual(t, protocol.CodeWorkerError, result.Outcome.Cause, reason)
+	})
+}
+
+func TestPromptOfAnotherWorkerOnTheSameOllamaIsNoHang(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "Condition satisfied", func(t *testing.T) {
+		server, config := startEngine(t, "")
+		config.URL = startMock(t, server.serveJob, map[string]http.HandlerFunc{
+			"/api/ps": server.serveProgress, probeRoute: server.serveProbe,
+			"/api/embed": func(http.ResponseWriter, *http.Request) {}, // The runner answers its health check.
+		}).URL
+		config.LoadTimeout = time.Minute
+		f := startFixture(t, config, 2, 0)
+		f.Update(func(protocol.Time, *core.Host) { f.backend.serverSlots = 2 }) // as measured on a real server
+		server.isFrozen.Store(true)
+		f.submitRequest(protocol.EndpointChatCompletions, `{}`)
+		f.requireHealthyFor(30 * time.Second)
+	})
+}
+
+const toolCallTemplate = "" +
+	"{%- if tools %}{{- '<|im_start|>system\\n# Tools\\n<tools>' }}{%- for tool in tools %}{{- '\\n' }}" +
+	"{{- tool | tojson }}{%- endfor %}{{- '\\n</tools>\\n<tool_call>\\n{\"name\": <function-name>, \"argum" +
+	"ents\": <args-json-object>}\\n</tool_call><|im_end|>\\n' }}{%- endif %}\n{%- for message in message" +
+	"s %}\n{%- if message.role != \"tool\" and not message.tool_calls %}{{- '<|im_start|>' + message.ro" +
+	"le + '\\n' + message.content + '<|im_end|>\\n' }}\n{%- elif message.role == \"assistant\" %}{{- '<|i" +
+	"m_start|>' + message.role }}{%- if message.content %}{{- '\\n' + message.content }}{%- endif %}\n" +
+	"{%- for tool_call in message.tool_calls %}{%- if tool_call.function is defined %}{%- set tool_c" +
+	"all = tool_call.function %}{%- endif %}{{- '\\n<tool_call>\\n{\"name\": \"' }}{{- tool_call.name }}{" +
+	"{- '\", \"arguments\": ' }}{{- tool_call.arguments | tojson }}{{- '}\\n</tool_call>' }}{%- endfor %" +
+	"}{{- '<|im_end|>\\n' }}\n{%- else %}{{- '<|im_start|>user\\n<tool_response>\\n' + message.content +" +
+	" '\\n</tool_response><|im_end|>\\n' }}{%- endif %}\n{%- endfor %}\n{%- if add_generation_prompt %}{" +
+	"{- '<|im_start|>assistant\\n' }}{%- endif %}"
+
+func TestPreemptibleUnaryChatWithToolsKeepsItsLogprobs(t *testing.T) {
+	t.Parallel()
+	const reason = "a token has no logprobs entry"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		config, _ := startLlamaServer(t, "--jinja", "--chat-template", toolCallTemplate)
+		f := startFixture(t, config, 2, time.Second)
+		const body = llamaChat + `"max_tokens":3,"logprobs":true,` +
+			`"logit_bias":{"123":100,"63":50},"frequency_penalty":80,"repeat_last_n":1,` + // The output is "x<x".
+			`"tools":[{"type":"function","function":{"name":"f","parameters":{"type":"object"}}}]}`
+		const countPath = "choices.0.logprobs.content.#"
+		request := message{path: protocol.EndpointPaths[protocol.EndpointChatCompletions], body: []byte(body)}
+		expected, err := f.backend.client.fetchReply(t.Context(), request, time.Minute)
+		require.NoError(t, err)
+		require.EqualValues(t, 3, gjson.GetBytes(expected.body, countPath).Int(), "%s", expected.body)
+		result, _ := f.runChat(body)
+		require.True(t, result.Outcome.Billed)
+		require.EqualValues(t, 3, gjson.GetBytes(result.Body, countPath).Int(), reason)
 	})
 }

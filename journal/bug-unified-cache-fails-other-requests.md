@@ -1,0 +1,9 @@
+# One prompt fails every request in llama.cpp's unified KV cache (open)
+
+- **Found by** an independent tester (a model) of clients.
+- **Symptom.** With the server's default slots and a context of 8,192, a best-effort prompt of 8,000 tokens failed another tenant's assured stream in 9 of 9 trials.
+- **Cause.** Without `--parallel`, the slots share one cache, and the server fails every running request when that is full. The worker does not bound the sum of its jobs' tokens.
+- **Tried.** A bound needs to know that the cache is shared. `/props`, `/slots`, `/v1/models` and `/metrics` of a server with one cache of 8,192 tokens, and of one with four such caches, differed only in the model's path and the random marker.
+- **Not built.** A probe that fills the context would itself fail the requests of workers that share the server. Assuming a shared cache would run requests without `max_tokens` one at a time on every llama.cpp.
+- **Fix.** None. The manual names the server's flags that separate the caches.
+- **Test.** Expected to fail: `TestLongPromptFailsNoOtherRequestInAUnifiedCache`.
