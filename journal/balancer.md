@@ -39,3 +39,17 @@ On 10 cores of a busy machine the shipped configuration missed 230 floors, and d
 
 **Wrong guess:** that rejecting a connection is cheap. The client then connects for each attempt, and the accept queue still overflows. No variant kept P1, and each would reset
 in-floor requests that share an address with a flood, so none is shipped.
+
+## A second frontend for contracts
+
+A probe ran HAProxy with `maxconn 200` before a stub. A flood opened 400 connections, sent one request on each and kept them open. A contract then sent 10 requests on new connections.
+
+| Configuration | Answered within 300 ms |
+|---|---|
+| Shipped, with `maxconn 1000` | 10 |
+| Shipped | 0 |
+| Two frontends of 100 connections, and an nftables rule that redirects the contract's address to the second | 10 |
+| The same, with the flood from the contract's address | 0 |
+
+So connections can be reserved by address, but the shipped file cannot know those addresses, and a contract's own excess or a shared NAT defeats it. No configuration can do more: the API key is readable only after the accept
+that the flood has exhausted. `TestFloodThroughHAProxyMissesNoFloor` missed 206 floors on 3 cores, but the generators also ran out of descriptors or ports, which voids the run.
