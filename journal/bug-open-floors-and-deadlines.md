@@ -11,7 +11,7 @@
 | `TestOverloadedShardKeepsItsFloors`, `TestStarvedGatewayKeepsItsFloors` | One thread does the work, and it has too little time (`bug-overloaded-shard.md`, `peak-runs.md`, `packet-loss.md`) | Yes |
 | `TestFloodThroughHAProxyMissesNoFloor` | HAProxy cannot rank a connection before it has accepted it (`balancer.md`) | Only in a void run on 3 cores |
 | `TestFullAcceptQueueDelaysNoOtherRequest` | The kernel gives no arrival time for a connection that it dropped (`overload.md`) | Yes |
-| `TestPeakKeepsEveryPromise`, `TestSixHundredFortyGatewaysKeepEveryPromise`, `TestFloodOnSaturatedCoresDelaysNoContract`, `TestSlowdownOfWorkersDelaysNoRequest` | See `peak-runs.md`, `relays.md`, `overload.md` and `scheduler-ablation.md` | Not run. Those files record the failures of their scenarios |
+| `TestPeakKeepsEveryPromise`, `TestSixHundredFortyGatewaysKeepEveryPromise`, `TestFloodOnSaturatedCoresDelaysNoContract`, `TestSlowdownOfWorkersDelaysNoRequest` | See `bug-peak-collapses-under-steal.md`, `peak-runs.md`, `relays.md`, `overload.md` and `scheduler-ablation.md` | Not run. Those files record the failures of their scenarios |
 
 ## A former shard without a majority
 

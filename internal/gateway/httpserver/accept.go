@@ -14,7 +14,8 @@ const (
 	acceptRetryDelay = 20 * time.Millisecond
 	// heavyEvictionDelay is how long a heavy source's connection waits for a close before each eviction.
 	heavyEvictionDelay = 100 * time.Millisecond
-	// acceptsPerYield bounds the time for which accepting from heavy sources keeps a processor from the event loop.
+	// acceptsPerYield bounds the time for which accepting keeps a processor from the event loop. Each response that
+	// is delayed meanwhile makes an HTTP/1.1 client open another connection.
 	acceptsPerYield = 32
 	// maxCloseDelay limits the wait of CloseListener, which a flood could prolong.
 	maxCloseDelay = time.Second
@@ -64,7 +65,7 @@ func (s *Server) acceptConns(listener net.Listener, isHeavy bool) {
 			}
 		}
 		s.startConn(conn, stale)
-		if isHeavy && acceptCount%acceptsPerYield == 0 {
+		if acceptCount%acceptsPerYield == 0 {
 			runtime.Gosched()
 		}
 	}

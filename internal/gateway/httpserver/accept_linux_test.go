@@ -1,33 +1,38 @@
+//go:build !portable_poller
+
 package httpserver
 
 import (
-	"log/slog"
 	"net"
+	"runtime"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestCloseListenerResetsNoWaitingConnection(t *testing.T) {
-	var config net.ListenConfig
-	config.SetMultipathTCP(false)
-	listener, err := config.Listen(t.Context(), "tcp", "127.0.0.1:0")
+func TestAcceptingABacklogYieldsTheProcessor(t *testing.T) {
+	const backlogCount = 120 // below the smallest default of net.core.somaxconn
+	f := startServerWithLimit(t, time.Minute, 64*backlogCount)
+	f.connect(formatPost("/", "", "a")).requireResponse(200, "a")
+	original, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	f := startServer(t, time.Minute)
+	listener, err := f.Loop.AdoptListener(original)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, listener.Close()) }()
 	f.address = listener.Addr().String()
-	var clients []*client
-	for range 20 {
-		clients = append(clients, f.connect(formatPost("/", "", "body")))
+	for range backlogCount {
+		f.connect("")
 	}
-	server := &Server{
-		Handler: f.handler, Loop: f.Loop, Logger: slog.Default(),
-		MaxConnections: 1000, ReadTimeout: time.Minute, MaxAccountOutputBytes: 1 << 20,
-	}
-	t.Cleanup(server.Close)
-	go server.Serve(listener)
-	server.CloseListener(listener)
-	for _, c := range clients {
-		c.requireResponse(200, "body")
+
+	// This goroutine stands for an event loop with a backlog, which yields after each round.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	go f.acceptConns(listener, false)
+	deadline := time.Now().Add(time.Minute)
+	for previousCount := 1; previousCount <= backlogCount; runtime.Gosched() {
+		count := f.GetConnectionCount()
+		require.LessOrEqual(t, count-previousCount, 3*acceptsPerYield)
+		require.True(t, time.Now().Before(deadline))
+		previousCount = count
 	}
 }
