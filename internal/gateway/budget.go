@@ -107,11 +107,11 @@ func (c *charge) Reserve(byteCount int) bool {
 }
 
 // enterQueryReserve admits a query for which the best-effort pool has no room, so that other tenants' requests cannot
-// keep a tenant from its billed results. A tenant may hold no more of the reserve than remains free.
+// keep a tenant from its billed results. Beyond one query, a tenant may hold no more than remains free.
 func (c *charge) enterQueryReserve() bool {
 	freeCount := int64(c.gateway.config.MaxConnections/queryReserveDivisor) - c.gateway.reservedQueries.Add(1)
 	c.isInQueryReserve = true
-	if c.account.reservedQueries.Add(1) > freeCount {
+	if c.account.reservedQueries.Add(1) > max(freeCount, 1) {
 		c.release()
 	}
 	return c.isInQueryReserve

@@ -50,4 +50,7 @@ func TestEachTenantKeepsAShareOfQueriesOnAFullGateway(t *testing.T) {
 		poll.release()
 	}
 	require.EqualValues(t, 1, g.reservedQueries.Load())
+	for range 20 {
+		require.True(t, (&charge{gateway: g, account: new(account), isQuery: true}).Reserve(0))
+	}
 }

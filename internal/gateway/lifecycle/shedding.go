@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"math"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -10,6 +11,8 @@ import (
 const (
 	// maxQuota is the limit on unanswered best-effort attempts without congestion, and on GET and DELETE lookups.
 	maxQuota = 8192
+	// minQueriesPerTenant lookups of a tenant may be open even if other tenants have filled maxQuota.
+	minQueriesPerTenant = 16
 	// backloggedQuota is the limit for a request that has waited in its socket, so that
 	// a short stall of a lightly loaded gateway refuses nothing.
 	backloggedQuota = 16
@@ -51,6 +54,14 @@ func (q *quota) addRequest(request *Request, limit int) bool {
 	q.count++
 	request.quota = q
 	return true
+}
+
+// addQuery is addRequest for a lookup.
+func (q *quota) addQuery(request *Request) bool {
+	if q.countByTenant[request.Attempt.Tenant] < minQueriesPerTenant {
+		return q.addRequest(request, math.MaxInt)
+	}
+	return q.addRequest(request, maxQuota)
 }
 
 func (r *Request) releaseQuota() {

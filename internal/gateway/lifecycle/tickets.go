@@ -80,7 +80,7 @@ func (m *Machine) startRequest(request *Request) {
 	if key := m.catalog.GetKey(request.Attempt.Key); key == nil || key.Revoked {
 		m.finishRequest(request, EndRevoked)
 	} else if (request.Kind == KindExecute && m.classifyAttempt(request)) ||
-		(request.Kind != KindExecute && !m.queryQuota.addRequest(request, maxQuota)) {
+		(request.Kind != KindExecute && !m.queryQuota.addQuery(request)) {
 		m.finishRequest(request, EndShed)
 	} else {
 		request.phase = phaseUndecided
