@@ -80,9 +80,13 @@ func startCommand(t *testing.T, command *exec.Cmd) *backgroundProcess {
 	go func() { _ = process.wait() }()
 	t.Cleanup(func() {
 		// A worker without --data-dir waits for the results that the test has not fetched.
-		if command.Args[1] == "worker" && !slices.Contains(command.Args, "--data-dir") {
-			defer time.AfterFunc(waitTimeout, func() { _ = command.Process.Kill() }).Stop()
-		}
+		defer time.AfterFunc(waitTimeout, func() {
+			if slices.Contains(command.Args, "--data-dir") ||
+				!strings.Contains(process.readOutput(), "waiting until every result is fetched") {
+				t.Errorf("%v did not exit within %s of SIGTERM", command.Args[1:], waitTimeout)
+			}
+			_ = command.Process.Kill()
+		}).Stop()
 		_ = process.terminate() // The test may have stopped it.
 		if t.Failed() {
 			t.Logf("output of %v:\n%s", command.Args[1:], process.readOutput())
