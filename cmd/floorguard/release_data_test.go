@@ -216,7 +216,10 @@ func TestRecordRelease(t *testing.T) {
 	// Each run has a new certificate authority, whose cluster ID the data must adopt.
 	removeIdentityFields(t, filepath.Join(data, "guard"), "cluster_id")
 	removeIdentityFields(t, filepath.Join(data, "backup"), "cluster_id")
-	require.FileExists(t, filepath.Join(data, "worker", "unfetched-results"))
+	resultPath := filepath.Join(data, "worker", "unfetched-results")
+	savedPaths, _ := filepath.Glob(resultPath + "*")
+	require.Len(t, savedPaths, 1)
+	require.NoError(t, os.Rename(savedPaths[0], resultPath))
 	require.NoError(t, os.RemoveAll(filepath.Join(c.archiveDirectory, "archive.json")))
 	encoded, err := json.Marshal(record)
 	require.NoError(t, err)

@@ -29,6 +29,8 @@ type agent struct {
 	epoch        time.Time
 	heartbeatDue chan struct{}
 	loop         *eventloop.Loop
+	// files is fixed at the start, because the credentials can be replaced later.
+	files resultFiles
 	// discoveredGuards are the listed guards that are not in Config.Guards. A stored slice is never modified.
 	discoveredGuards atomic.Pointer[[]string]
 	// wasDrained is set if shutDown has seen a drain. Restored guards can grant a lease without the drain before they
@@ -52,6 +54,7 @@ type agent struct {
 func newAgent(config *Config, loop *eventloop.Loop) *agent {
 	return &agent{
 		config:       config,
+		files:        newResultFiles(config),
 		epoch:        time.Now(),
 		heartbeatDue: make(chan struct{}, 1),
 		loop:         loop,

@@ -29,11 +29,9 @@ func TestUnfetchedResultOutlivesTheRestartForANewEpoch(t *testing.T) {
 
 	guards.lineage.RaiseEpoch(2)
 	require.ErrorIs(t, <-exited, transport.ErrNewEpoch)
-	guards.startWorker(func(restarted *Config) {
-		restarted.Name = "restarted"
-		restarted.DataDirectory = config.DataDirectory
-	})
-	hosted = guards.waitForWorker("restarted", protocol.WorkerHealthy)
+	guards.removeWorkers()
+	guards.startWorker(func(restarted *Config) { restarted.DataDirectory = config.DataDirectory })
+	hosted = guards.waitForWorker("w", protocol.WorkerHealthy)
 	gateway = guards.dialWorker(pki.RoleGateway, hosted.Registration.Address)
 	gateway.Send(protocol.FrameRead, &protocol.Read{Handle: 1, Worker: hosted.Incarnation, Ticket: 1})
 	var chunk protocol.Chunk
@@ -116,29 +114,30 @@ func TestFetchedResultOutlivesANewEpoch(t *testing.T) {
 
 		guards.lineage.RaiseEpoch(2)
 		guards.startWorker(func(restarted *Config) {
-			restarted.Name, restarted.DataDirectory = "restarted", directory
+			restarted.DataDirectory = directory
 			require.ErrorAs(t, <-exited, &restarted.Handover)
+			guards.removeWorkers()
 		})
-		hosted = guards.waitForWorker("restarted", protocol.WorkerHealthy)
+		hosted = guards.waitForWorker("w", protocol.WorkerHealthy)
 		gateway = guards.dialWorker(pki.RoleGateway, hosted.Registration.Address)
 		gateway.Send(protocol.FrameRead,
 			&protocol.Read{Handle: 1, Worker: hosted.Incarnation, Ticket: 1, Tenant: dispatch.Tenant})
 		var chunk protocol.Chunk
 		readFrame(t, gateway, protocol.FrameChunk, &chunk)
 		require.Equal(t, expected, string(chunk.Data), "DataDirectory %q", directory)
-		require.NoFileExists(t, filepath.Join(directory, fetchedFileName))
+		require.NoFileExists(t, newResultFiles(&config).fetched)
 	}
 }
 
 func TestDrainOutlivesANewEpochUntilTheFirstLease(t *testing.T) {
 	t.Parallel()
 	guards := startFakeGuards(t, 1)
-	directory, terminate, exited := startDrainedWorker(t, guards)
+	resultPath, terminate, exited := startDrainedWorker(t, guards)
 	defer terminate()
 	guards.updateState(func() { guards.silent[0] = true })
 	guards.lineage.RaiseEpoch(2)
 	config := newTestConfig(guards.addresses, guards.authority.Issue(pki.RoleWorker, "w"))
-	config.DataDirectory = directory
+	config.DataDirectory = filepath.Dir(resultPath)
 	require.ErrorAs(t, <-exited, &config.Handover)
 
 	terminated, cancel := context.WithCancel(t.Context())

@@ -139,6 +139,12 @@ func (g *fakeGuards) waitForWorker(name string, health protocol.WorkerHealth) (f
 	return found
 }
 
+// removeWorkers forgets the workers of a process that has ended. It requires a single guard.
+func (g *fakeGuards) removeWorkers() {
+	g.waitUntil("closed connections", func() bool { return g.connectionCount[0] == 0 })
+	g.updateState(func() { clear(g.workers) })
+}
+
 func (g *fakeGuards) dialWorker(role pki.Role, address string) *transport.Conn {
 	conn, err := newEndpoint(g.authority, role).Dial(g.t.Context(), address, pki.RoleWorker)
 	require.NoError(g.t, err)

@@ -3,6 +3,7 @@ package worker
 import (
 	"bufio"
 	"compress/gzip"
+	"crypto/sha256"
 	"encoding/gob"
 	"errors"
 	"fmt"
@@ -16,12 +17,32 @@ import (
 	"github.com/floorguard/floorguard/internal/worker/core"
 )
 
-// resultFileName is in Config.DataDirectory, from a graceful shutdown until the next start. It holds one gob value for
-// each core.UnfetchedResult. gob tolerates the fields of another release, and gzip's framing adds a checksum.
+// resultFileName, with a suffix, is in Config.DataDirectory from a graceful shutdown until the next start. It holds one
+// gob value for each core.UnfetchedResult.
+// gob tolerates the fields of another release, and gzip's framing adds a checksum.
 const resultFileName = "unfetched-results"
 
 // fetchedFileName has the same lifetime and format, and holds the cache for retries.
 const fetchedFileName = "fetched-results"
+
+// resultFiles are the paths of one worker's saved results.
+type resultFiles struct {
+	unfetched, fetched string
+	// legacy has the unfetched results of release 0.3.0, which did not record their owner.
+	legacy string
+}
+
+// newResultFiles derives the suffix from the cluster ID and the worker's name: ticket IDs repeat in other clusters, and
+// gateways ask only a worker of the same name.
+func newResultFiles(config *Config) resultFiles {
+	owner := sha256.Sum256(fmt.Appendf(nil, "%q %q", config.Credentials.GetClusterID(), config.listWorkerNames()[0]))
+	suffix := fmt.Sprintf("-%x", owner[:16])
+	return resultFiles{
+		unfetched: filepath.Join(config.DataDirectory, resultFileName+suffix),
+		fetched:   filepath.Join(config.DataDirectory, fetchedFileName+suffix),
+		legacy:    filepath.Join(config.DataDirectory, resultFileName),
+	}
+}
 
 func writeResults(destination io.Writer, results []core.UnfetchedResult) error {
 	buffered := bufio.NewWriter(destination)
@@ -62,26 +83,24 @@ func readResults(source io.Reader) (results []core.UnfetchedResult, err error) {
 	return results, nil
 }
 
-func (a *agent) removeResultFile(name string) error {
-	if err := os.Remove(filepath.Join(a.config.DataDirectory, name)); !errors.Is(err, fs.ErrNotExist) {
+func removeResultFile(path string) error {
+	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
 }
 
 // writeResultFile writes results to the data directory, if there are any.
-func (a *agent) writeResultFile(name, logMessage string, results []core.UnfetchedResult) error {
+func (a *agent) writeResultFile(path, logMessage string, results []core.UnfetchedResult) error {
 	if len(results) == 0 {
 		return nil
 	}
-	path := filepath.Join(a.config.DataDirectory, name)
 	a.config.Logger.Info(logMessage, "path", path, "count", len(results))
 	return atomicfile.WriteFunc(path, 0o600, func(file io.Writer) error { return writeResults(file, results) })
 }
 
 // readResultFile returns no results and no error if the file is missing or damaged.
-func (a *agent) readResultFile(name string) ([]core.UnfetchedResult, error) {
-	path := filepath.Join(a.config.DataDirectory, name)
+func (a *agent) readResultFile(path string) ([]core.UnfetchedResult, error) {
 	file, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -102,7 +121,7 @@ func (a *agent) readResultFile(name string) ([]core.UnfetchedResult, error) {
 func (a *agent) saveResults() error {
 	var results []core.UnfetchedResult
 	a.Update(func(now protocol.Time, host *core.Host) { results = host.ListUnfetchedResults(now) })
-	return a.writeResultFile(resultFileName, "saving unfetched results", results)
+	return a.writeResultFile(a.files.unfetched, "saving unfetched results", results)
 }
 
 // saveFetchedResults writes the cache to the data directory, and returns the results if it cannot.
@@ -111,7 +130,7 @@ func (a *agent) saveFetchedResults() (unsaved []core.FetchedResult) {
 	if a.config.DataDirectory == "" {
 		return unsaved
 	}
-	if err := a.writeResultFile(fetchedFileName, "saving fetched results", unsaved); err != nil {
+	if err := a.writeResultFile(a.files.fetched, "saving fetched results", unsaved); err != nil {
 		a.config.Logger.Error("cannot save the fetched results", "error", err)
 		return unsaved
 	}
@@ -127,11 +146,16 @@ func (a *agent) loadResults() error {
 	if err := os.MkdirAll(a.config.DataDirectory, 0o700); err != nil {
 		return fmt.Errorf("--data-dir: %w", err)
 	}
-	unfetched, err := a.readResultFile(resultFileName)
+	legacy, err := a.readResultFile(a.files.legacy)
 	if err != nil {
 		return err
 	}
-	fetched, err := a.readResultFile(fetchedFileName)
+	unfetched, err := a.readResultFile(a.files.unfetched)
+	if err != nil {
+		return err
+	}
+	unfetched = append(legacy, unfetched...)
+	fetched, err := a.readResultFile(a.files.fetched)
 	if err != nil {
 		return err
 	}
@@ -141,8 +165,11 @@ func (a *agent) loadResults() error {
 		}
 		host.RestoreFetchedResults(now, fetched)
 	})
-	if err := a.removeResultFile(fetchedFileName); err != nil { // A failed start must leave the unfetched results.
+	if err := removeResultFile(a.files.fetched); err != nil { // A failed start must leave the unfetched results.
 		return err
 	}
-	return a.removeResultFile(resultFileName)
+	if err := removeResultFile(a.files.legacy); err != nil {
+		return err
+	}
+	return removeResultFile(a.files.unfetched)
 }

@@ -55,7 +55,7 @@ func (a *agent) shutDown(ctx context.Context) {
 	if isFullStop {
 		logger.Info("no gateway is running; leaving the saved results to the next process")
 	} else if a.config.DataDirectory != "" && ctx.Err() == nil {
-		if err := a.removeResultFile(resultFileName); err != nil {
+		if err := removeResultFile(a.files.unfetched); err != nil {
 			logger.Error("cannot remove the saved results", "error", err)
 		}
 	}

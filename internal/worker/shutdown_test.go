@@ -14,7 +14,7 @@ import (
 )
 
 // startDrainedWorker returns a worker that has one unfetched result, and no connection to a gateway.
-func startDrainedWorker(t *testing.T, guards *fakeGuards) (directory string, terminate func(), exited chan error) {
+func startDrainedWorker(t *testing.T, guards *fakeGuards) (resultPath string, terminate func(), exited chan error) {
 	guards.updateState(func() { guards.isDrained = true })
 	config := newTestConfig(guards.addresses, guards.authority.Issue(pki.RoleWorker, "w"))
 	config.DataDirectory = t.TempDir()
@@ -26,11 +26,11 @@ func startDrainedWorker(t *testing.T, guards *fakeGuards) (directory string, ter
 	gateway.Send(protocol.FrameDispatch, workertest.NewDispatch(hosted.Incarnation, 1, `{}`))
 	require.NotEmpty(t, readResult(t, gateway).Body)
 	gateway.Close()
-	return config.DataDirectory, terminate, exited
+	return newResultFiles(&config).unfetched, terminate, exited
 }
 
 func TestDrainedWorkerLeavesItsResultsToItsNextProcessInAFullStop(t *testing.T) {
-	directory, terminate, exited := startDrainedWorker(t, startFakeGuards(t, 1))
+	resultPath, terminate, exited := startDrainedWorker(t, startFakeGuards(t, 1))
 	terminate()
 	select {
 	case err := <-exited:
@@ -38,7 +38,7 @@ func TestDrainedWorkerLeavesItsResultsToItsNextProcessInAFullStop(t *testing.T) 
 	case <-time.After(5 * time.Second):
 		t.Fatal("the worker waits for gateways that have stopped")
 	}
-	require.FileExists(t, filepath.Join(directory, resultFileName))
+	require.FileExists(t, resultPath)
 }
 
 func TestDrainedWorkerWaitsThroughAnOutageDuringAScaleDown(t *testing.T) {
@@ -47,11 +47,11 @@ func TestDrainedWorkerWaitsThroughAnOutageDuringAScaleDown(t *testing.T) {
 		t.Run(string(role), func(t *testing.T) {
 			t.Parallel()
 			guards := startFakeGuards(t, 1)
-			directory, terminate, exited := startDrainedWorker(t, guards)
+			resultPath, terminate, exited := startDrainedWorker(t, guards)
 			guards.updateState(func() { guards.hasGateway, guards.silent[0] = role == pki.RoleGateway, role == pki.RoleGuard })
 			terminate()
 			require.Eventually(t, func() bool {
-				paths, _ := filepath.Glob(filepath.Join(directory, resultFileName))
+				paths, _ := filepath.Glob(resultPath)
 				return len(paths) > 0
 			}, testTimeout, time.Millisecond)
 			if role == pki.RoleGateway {

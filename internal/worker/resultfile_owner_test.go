@@ -1,0 +1,86 @@
+package worker
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/net/eventloop"
+	"github.com/floorguard/floorguard/internal/net/pki"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/worker/core"
+	"github.com/floorguard/floorguard/internal/worker/resultcache"
+)
+
+// loadAgent returns an agent that has loaded its results from directory, and does not run.
+func loadAgent(t *testing.T, directory, clusterID, name string) *agent {
+	authority, err := pki.NewAuthority(clusterID)
+	require.NoError(t, err)
+	credentialDirectory := t.TempDir()
+	identity := pki.Identity{Role: pki.RoleWorker, Name: "w"}
+	require.NoError(t, authority.Issue(credentialDirectory, identity, pki.DefaultValidity))
+	credentials, err := pki.Load(credentialDirectory)
+	require.NoError(t, err)
+	config := newTestConfig(nil, credentials)
+	config.Name, config.DataDirectory = name, directory
+	loop, err := eventloop.NewAdaptive(0)
+	require.NoError(t, err)
+	a := newAgent(&config, loop)
+	require.NoError(t, a.loadResults())
+	return a
+}
+
+func newSavedResult(body string) core.UnfetchedResult {
+	expiry := protocol.Time(time.Now().Add(time.Minute).UnixMicro())
+	return core.UnfetchedResult{
+		Key:    resultcache.Key{Ticket: 1},
+		Result: resultcache.Result{Output: []byte(body), Expiry: expiry},
+	}
+}
+
+func listResultBodies(results []core.UnfetchedResult) (bodies []string) {
+	for _, result := range results {
+		bodies = append(bodies, string(result.Result.Output))
+	}
+	return bodies
+}
+
+func TestSavedResultsAreLoadedOnlyByTheSameClusterAndName(t *testing.T) {
+	directory, owners := t.TempDir(), [][2]string{{"first", "w1"}, {"first", "../w2"}, {"second", "w1"}}
+	for _, owner := range owners {
+		a := loadAgent(t, directory, owner[0], owner[1])
+		require.False(t, a.host.HasUnfetchedResult(), owner)
+		require.Zero(t, a.host.GetCacheBytes(), owner)
+		result := newSavedResult(owner[0] + owner[1])
+		a.host.RestoreResult(&result)
+		a.host.RestoreFetchedResults(0, []core.FetchedResult{result})
+		require.NoError(t, a.saveResults())
+		require.Empty(t, a.saveFetchedResults())
+	}
+	for _, owner := range owners {
+		host, expected := loadAgent(t, directory, owner[0], owner[1]).host, []string{owner[0] + owner[1]}
+		require.Equal(t, expected, listResultBodies(host.ListUnfetchedResults(0)))
+		require.Equal(t, expected, listResultBodies(host.ListFetchedResults(0)))
+	}
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.Empty(t, entries)
+}
+
+func writeLegacyResultFile(t *testing.T, result core.UnfetchedResult) (path string) {
+	file, err := os.Create(filepath.Join(t.TempDir(), "unfetched-results"))
+	require.NoError(t, err)
+	require.NoError(t, writeResults(file, []core.UnfetchedResult{result}))
+	require.NoError(t, file.Close())
+	return file.Name()
+}
+
+func TestResultFileWithoutAnOwnerIsLoaded(t *testing.T) {
+	path := writeLegacyResultFile(t, newSavedResult("old"))
+	host := loadAgent(t, filepath.Dir(path), "first", "w1").host
+	require.Equal(t, []string{"old"}, listResultBodies(host.ListUnfetchedResults(0)))
+	require.NoFileExists(t, path)
+}
