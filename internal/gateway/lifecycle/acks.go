@@ -70,7 +70,8 @@ func (w *WorkerClient) announceDeparture(request *Request) {
 	call := &request.call
 	if request.hasDeparted() && call.handle != 0 && call.assignment != 0 {
 		w.links.flushAcks(call.link)
-		w.output.SendToWorker(call.link, protocol.FrameDetach, &protocol.Detach{Handle: call.handle, KeepsReplies: true})
+		w.output.SendToWorker(call.link, protocol.FrameDetach,
+			&protocol.Detach{Handle: call.handle, KeepsReplies: true, Reason: request.stop})
 	}
 }
 

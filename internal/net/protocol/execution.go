@@ -188,12 +188,15 @@ type Detach struct {
 	Handle uint64
 	// KeepsReplies says only that the Dispatch's client has left, so it no longer prevents a Stop with IsConditional.
 	KeepsReplies bool
+	// Reason, with KeepsReplies, is that of the gateway's Release. The worker applies it if no Stop follows.
+	Reason StopReason
 }
 
 // Code implements codec.Codable.
 func (d *Detach) Code(c *codec.Coder) {
 	codec.Uint(c, &d.Handle)
 	codec.Flags(c, &d.KeepsReplies)
+	codec.Uint(c, &d.Reason)
 }
 
 // JobState is a worker's statement about an assignment.
@@ -256,6 +259,7 @@ const (
 	StopCancelBilled
 	// StopOrphan says that the ticket has no holder. It is StopGatewayLost for a job with Dispatch.IsKeyless
 	// whose gateway has left the worker too or answers no Ping, and otherwise StopNone.
+	// The reply states CodeGatewayLost also if such a job has completed meanwhile.
 	StopOrphan
 	// StopGatewayLost ends it with CodeGatewayLost, unbilled: a gateway cannot serve a client that has no Idempotency-Key.
 	StopGatewayLost

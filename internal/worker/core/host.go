@@ -102,6 +102,8 @@ type Host struct {
 	stopping       bool
 	isClosed       bool // no job may start
 	heartbeatDue   bool
+	// pendingStops is in the order of checkAt.
+	pendingStops []pendingStop
 	// answeredElapsed is the lease clock in the latest answer, which arrived at answeredAt; 0 before the first.
 	answeredElapsed time.Duration
 	answeredAt      protocol.Time
@@ -134,7 +136,12 @@ func (h *Host) GetWorkers() []*Worker { return h.workers }
 func (h *Host) GetOpenJobCount() int { return h.openJobs }
 
 // GetNextDeadline returns when Advance next has work, or timerheap.Never.
-func (h *Host) GetNextDeadline() protocol.Time { return h.timers.GetNextDeadline() }
+func (h *Host) GetNextDeadline() protocol.Time {
+	if len(h.pendingStops) > 0 {
+		return min(h.pendingStops[0].checkAt, h.timers.GetNextDeadline())
+	}
+	return h.timers.GetNextDeadline()
+}
 
 // Advance carries out the timeouts and preemptions that are due, and evicts expired results.
 func (h *Host) Advance(now protocol.Time) {
@@ -150,5 +157,6 @@ func (h *Host) Advance(now protocol.Time) {
 		}
 		h.scheduleJobs(now, worker)
 	}
+	h.applyPendingStops(now)
 	h.store.removeExpired(now)
 }

@@ -125,6 +125,7 @@ func (h *Host) replayResult(
 		return
 	}
 	h.Counters.Replayed++
+	finished.client.handleDispatch(target.session, dispatch)
 	result := protocol.Result{State: protocol.JobFinished, Outcome: finished.Outcome}
 	if finished.Stream {
 		h.pushEvents(target, finished, 0, finished.readBlock(0))
@@ -177,6 +178,8 @@ func (h *Host) stopAssignment(
 	}
 	entry, _ := check.Claim(stop.Assignment)
 	switch job := entry.Job; {
+	case job == nil && entry.State == protocol.JobFinished && stop.Reason == protocol.StopOrphan:
+		return h.resolveFinishedOrphan(now, stop, entry.Outcome)
 	case job == nil:
 	case job.phase == phaseQueued:
 		worker := job.Worker
@@ -185,17 +188,15 @@ func (h *Host) stopAssignment(
 	case stop.Reason == protocol.StopTimeout:
 		h.abortJob(now, job, protocol.CodeTimeout)
 	default:
+		job.isOrphan = stop.Reason == protocol.StopOrphan
+		if stop.Reason == protocol.StopNone {
+			job.heldAt = now
+		}
 		job.demotedUntil = 0
 		if stop.IsDemoted {
 			job.demotedUntil = now.Add(protocol.DemotionTimeout)
 		}
-		switch reason := job.resolveStopReason(now, stop); {
-		case job.phase != phaseRunning || reason == protocol.StopNone:
-		case reason == protocol.StopGatewayLost:
-			h.cancelJob(now, job, protocol.CodeGatewayLost)
-		default:
-			h.cancelForClient(now, job, reason)
-		}
+		h.stopStartedJob(now, job, job.resolveStopReason(now, stop))
 		if !slices.Contains(job.stopWaiters, session) {
 			job.stopWaiters = append(slices.DeleteFunc(job.stopWaiters, (*Session).isClosed), session)
 		}
@@ -205,6 +206,16 @@ func (h *Host) stopAssignment(
 		return protocol.JobRejected, protocol.Outcome{NeverStarted: true}
 	}
 	return entry.State, entry.Outcome
+}
+
+func (h *Host) stopStartedJob(now protocol.Time, job *Job, reason protocol.StopReason) {
+	switch {
+	case job.phase != phaseRunning || reason == protocol.StopNone:
+	case reason == protocol.StopGatewayLost:
+		h.cancelJob(now, job, protocol.CodeGatewayLost)
+	default:
+		h.cancelForClient(now, job, reason)
+	}
 }
 
 // resolveStopReason replaces StopOrphan, and applies stop.IsConditional.

@@ -57,6 +57,8 @@ func (h *Host) Complete(now protocol.Time, job *Job, completion Completion) {
 		case completion.Failed:
 			outcome.Cause = protocol.CodeWorkerError
 			body = completion.Body
+		case job.isAbandonedWithoutContent():
+			outcome.Cause = protocol.CodeCancelled
 		default:
 			body = completion.Body
 			worker.durations.train(job.getMaxTokensPerSlot(), now.Sub(job.start))
@@ -151,6 +153,9 @@ func (h *Host) retainOutput(now protocol.Time, job *Job, body []byte) *output {
 	finished.Assignment = job.Assignment.ID
 	finished.Outcome = job.outcome
 	finished.isAwaited = job.isAwaited
+	if job.hasOnlyKeylessClient() {
+		finished.client.session = job.attachments[0].session
+	}
 	finished.Expiry = now.Add(h.limits.ResultRetention)
 	deadline := finished.Expiry
 	if finished.Stream || len(body) > maxPushBytes { // A gateway may have to read it, even with a short retention.
@@ -203,6 +208,9 @@ func (h *Host) publishState(job *Job, state protocol.JobState, errorBody []byte,
 	}
 	reply := protocol.StopReply{Shard: job.Shard, Ticket: job.Ticket, Assignment: job.Assignment.ID,
 		Incarnation: job.Worker.Incarnation, State: state, Outcome: job.outcome}
+	if job.isOrphan && finished != nil && finished.client.session != nil {
+		return // The leader repeats its Stop, which resolveFinishedOrphan answers.
+	}
 	for _, session := range job.stopWaiters {
 		h.sendStopReply(session, reply)
 	}

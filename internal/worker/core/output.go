@@ -28,6 +28,8 @@ type output struct {
 	isRestored bool
 	// isAwaited says that the output also counts in outputStore.awaitedBytes.
 	isAwaited bool
+	// client is set if only one gateway can deliver the output.
+	client keylessClient
 }
 
 // reader is a client request that is between its first Read and its Ack.
