@@ -49,6 +49,10 @@ type agent struct {
 	gateways   map[*peer]struct{}
 	// leasesResumedAt is the time of the first Leases after a gap, and lastGatewayAt that of the last with HasGateway.
 	leasesResumedAt, lastGatewayAt time.Time
+	// retentionCheckedAt is the time of the last extendRetentionLocked.
+	retentionCheckedAt protocol.Time
+	// shutdownDeadline is the end of Config.ShutdownTimeout, or zero before a shutdown.
+	shutdownDeadline time.Time
 }
 
 func newAgent(config *Config, loop *eventloop.Loop) *agent {
@@ -138,6 +142,7 @@ func (a *agent) runTimersLocked(now protocol.Time) protocol.Time {
 			a.simulator.CheckProgress(now)
 		}
 	}
+	a.extendRetentionLocked(now)
 	a.host.Advance(now)
 	deadline := min(a.host.GetNextDeadline(), now.Add(maxTimerInterval))
 	if a.simulator != nil {

@@ -227,6 +227,7 @@ func (a *agent) handleLeases(payload []byte) error {
 		before, lostCount = a.checkReadinessLocked(), host.Counters.LostRegistrations
 		host.ObserveLeaseClock(now, leases.Elapsed)
 		host.HandleLeases(now, leases.Workers)
+		a.extendRetentionLocked(now)
 		a.recordLeasesLocked(leases.HasGateway)
 		after, lostCount = a.checkReadinessLocked(), host.Counters.LostRegistrations-lostCount
 	})

@@ -114,6 +114,11 @@ func (a *agent) readResultFile(path string) ([]core.UnfetchedResult, error) {
 	} else if err != nil {
 		a.config.Logger.Error("the saved results are damaged, and are dropped", "path", path, "error", err)
 	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, fmt.Errorf("--data-dir: %w", err)
+	}
+	excludeDowntime(results, info.ModTime(), a.config.Limits.ResultRetention)
 	return results, nil
 }
 

@@ -27,6 +27,7 @@ const (
 func (a *agent) shutDown(ctx context.Context) {
 	logger, deadline := a.config.Logger, time.Now().Add(a.config.ShutdownTimeout)
 	logger.Info("withdrawing capacity and finishing open jobs", "timeout", a.config.ShutdownTimeout.String())
+	a.Update(func(protocol.Time, *core.Host) { a.shutdownDeadline = deadline })
 	a.wasDrained = a.isDrained()
 	a.drainJobs(ctx, deadline)
 	isOverdue := func() bool { return !time.Now().Before(deadline) }

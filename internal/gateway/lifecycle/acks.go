@@ -130,12 +130,11 @@ func (w *WorkerClient) queueFinalAck(final DeferredAck) {
 
 // releasesOutput reports whether the worker retains an output for the finished request that no client needs any more.
 func (r *Request) releasesOutput() bool {
-	report := &r.call.report
 	switch {
 	case r.Status.State != protocol.StateClosed:
 		return false
 	case r.Status.Outcome.Cause != protocol.CodeNone: // The ticket may have failed although its job completed.
-		return r.call.hasReport && report.Kind == protocol.ReportFinished && report.Outcome.Cause == protocol.CodeNone
+		return r.call.hasReportedCompletion()
 	case r.Async:
 		return false
 	case r.abandoned: // An error, and the head of a response that was cut, give the client the request ID.

@@ -97,9 +97,9 @@ type Machine struct {
 	Guards  GuardClient
 	Workers WorkerClient
 
-	nextFlush, nextExpiry, nextLinkTick time.Duration
-	hasPendingItems                     bool
-	stopping                            bool
+	nextFlush, nextExpiry, nextLinkTick, nextRenewal time.Duration
+	hasPendingItems                                  bool
+	stopping                                         bool
 
 	lastHandle uint64
 	requests   handleTable

@@ -104,7 +104,8 @@ type Ack struct {
 	Recipient uint64
 	// IsFetched says that the whole output was written to a client, or that no client can ask for it.
 	IsFetched bool
-	// HasRead ends the reading that a Read with IsFirst began.
+	// HasRead ends the reading that a Read with IsFirst began. Without IsFetched it restarts the output's retention,
+	// also if Recipient is 0, which names no reader.
 	HasRead bool
 }
 

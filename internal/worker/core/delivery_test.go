@@ -371,3 +371,19 @@ func TestReaderOfTheLastBlockKeepsTheResultUntilItsAck(t *testing.T) {
 	f.acknowledgeFetch(1)
 	require.Zero(t, f.host.GetUnfetchedBytes())
 }
+
+func TestExtendedRetentionEndsAfterItsRemainder(t *testing.T) {
+	limits := core.NewDefaultLimits()
+	f := newFixture(limits, 1, 0)
+	f.host.ExtendRetention(time.Hour) // It precedes the result.
+	f.runJob(1, []byte("response"))
+	f.advanceTime(time.Minute)
+	for range 30 {
+		f.host.ExtendRetention(time.Minute)
+		f.advanceTime(time.Minute)
+	}
+	f.advanceTime(limits.ResultRetention - time.Minute - time.Second)
+	require.True(t, f.host.HasUnfetchedResult())
+	f.advanceTime(time.Second)
+	require.False(t, f.host.HasUnfetchedResult())
+}

@@ -2,6 +2,7 @@ package core
 
 import (
 	"slices"
+	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/worker/resultcache"
@@ -28,6 +29,8 @@ type output struct {
 	isRestored bool
 	// isAwaited says that the output also counts in outputStore.awaitedBytes.
 	isAwaited bool
+	// appliedExtension is the part of outputStore.extension that Expiry includes, or that preceded its retention.
+	appliedExtension time.Duration
 	// client is set if only one gateway can deliver the output.
 	client keylessClient
 }

@@ -20,6 +20,8 @@ const (
 	// resumeTimeout is the time after its last Read in which a gateway whose connection has closed may
 	// continue on another.
 	resumeTimeout = 3 * time.Second
+	// minExtensionInterval is the least time between two checks of an output whose retention is being extended.
+	minExtensionInterval = time.Second
 	// A tenant below these fractions of Limits.MaxUnfetchedBytes has room, whatever the other tenants use.
 	assuredMinimumDivisor    = 32
 	bestEffortMinimumDivisor = 1024
@@ -46,6 +48,8 @@ type outputStore struct {
 	// awaitedBytes is the part of tenantBytes that the jobs of isAwaitedAssured produced.
 	awaitedBytes map[protocol.TenantID]int
 	free         []*output
+	// extension is the sum of the arguments of Host.ExtendRetention.
+	extension time.Duration
 	// cached holds the last result of find that came from the cache.
 	cached output
 }
@@ -102,6 +106,7 @@ func (s *outputStore) add(key resultcache.Key, tenant protocol.TenantID) *output
 // retain charges a finished output to its tenant, and keeps it until deadline or until it is fetched.
 func (s *outputStore) retain(finished *output, deadline protocol.Time) {
 	finished.job = nil
+	finished.appliedExtension = s.extension
 	s.charge(finished, finished.getLength()+outputOverheadBytes)
 	s.expiries.Schedule(&finished.timer, deadline)
 }
@@ -202,6 +207,7 @@ func (s *outputStore) acknowledge(now protocol.Time, session *Session, stored *o
 		return
 	}
 	if ack.IsFetched && !stored.isFetched {
+		s.applyExtension(stored)
 		stored.isFetched = true
 		s.cache.Put(now, stored.key, &stored.Result)
 	}
@@ -218,17 +224,31 @@ func (s *outputStore) acknowledge(now protocol.Time, session *Session, stored *o
 
 // restartRetention keeps an unfetched output whose transfer was interrupted.
 func (s *outputStore) restartRetention(now protocol.Time, stored *output) {
-	stored.Expiry = now.Add(s.restartedRetention)
+	stored.Expiry, stored.appliedExtension = now.Add(s.restartedRetention), s.extension
 	s.expiries.Schedule(&stored.timer, stored.Expiry)
+}
+
+// ExtendRetention keeps each unfetched result for longer by duration, a time in which no client could fetch it.
+func (h *Host) ExtendRetention(duration time.Duration) { h.store.extension += duration }
+
+func (s *outputStore) applyExtension(stored *output) {
+	if stored.isUnfetched() {
+		stored.Expiry = stored.Expiry.Add(s.extension - stored.appliedExtension)
+		stored.appliedExtension = s.extension
+	}
 }
 
 func (s *outputStore) removeExpired(now protocol.Time) {
 	for expired := s.expiries.PopExpired(now); expired != nil; expired = s.expiries.PopExpired(now) {
-		if expired.hasActiveReader(now) {
+		s.applyExtension(expired)
+		switch {
+		case expired.hasActiveReader(now):
 			s.expiries.Schedule(&expired.timer, now.Add(readTimeout))
-		} else if expired.isUnfetched() && expired.markInterruptedReaders() {
+		case expired.isUnfetched() && expired.markInterruptedReaders():
 			s.restartRetention(now, expired)
-		} else {
+		case expired.isUnfetched() && expired.Expiry > now:
+			s.expiries.Schedule(&expired.timer, max(expired.Expiry, now.Add(minExtensionInterval)))
+		default:
 			s.remove(expired)
 		}
 	}
@@ -259,6 +279,7 @@ func (h *Host) ListUnfetchedResults(now protocol.Time) []UnfetchedResult {
 	var results []UnfetchedResult
 	for key, stored := range h.store.outputs {
 		if stored.isUnfetched() {
+			h.store.applyExtension(stored)
 			result := stored.Result
 			result.Output = slices.Clone(result.Output)
 			if len(stored.readers) > 0 {

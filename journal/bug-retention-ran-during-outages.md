@@ -1,0 +1,10 @@
+# Results expired while no client could fetch them
+
+- **Found by** an independent tester (a model) of the core.
+- **Symptom.** Clients that stayed connected or polled got a billed `result_expired` after a guard outage, a gateway's partition from the guards, or a full stop, each longer than `--result-retention`.
+- **Cause.** The retention ran on the wall clock from the job's end, but a fetch needs a gateway, the guards and a committed outcome.
+- **Fix.** A worker extends the retention by the time without leases or without any gateway, and by the age of its saved file. A gateway restarts the retention every 5 s
+  while a completion waits for its commit.
+- **Test.** `TestRetentionExcludesOutages`, `TestRetentionIsRenewedWhileACompletionWaitsForItsCommit`, `TestExtendedRetentionEndsAfterItsRemainder`.
+- **Cost.** Responses stay in memory through an outage. Its first second still counts.
+- **Limits.** A stopping worker must exit, so it suspends the retention only for the guards, until `--shutdown-timeout`. A running cluster still forgets a worker that is away for longer than its retention.
