@@ -75,3 +75,17 @@ func TestPingOfAWorkerIsAnswered(t *testing.T) {
 	require.NoError(t, h.Workers.HandleWorkerFrame(h.time, link, protocol.FramePing, nil))
 	require.Equal(t, []protocol.Frame{protocol.FramePong}, frames)
 }
+
+func TestDepartureTellsTheWorkerItsStopReason(t *testing.T) {
+	h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
+	request.Attempt.GeneratedID = true
+	h.startRunning(request)
+	var reasons []protocol.StopReason
+	h.handleWorkerFrame = func(_ protocol.Frame, message codec.Codable) {
+		if detach, isDetach := message.(*protocol.Detach); isDetach {
+			reasons = append(reasons, detach.Reason)
+		}
+	}
+	h.Abandon(h.time, request)
+	require.Equal(t, []protocol.StopReason{protocol.StopCancelUnbilled}, reasons)
+}
