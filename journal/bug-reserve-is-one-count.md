@@ -9,7 +9,7 @@
   and one that is rejected again and again ends at `queue_timeout`.
 - **Cost:** Assignments have a new optional field, in node protocol 6. A long lent request of many sequences fits fewer workers.
 - **Test:** `TestSecondShardDoesNotLendTheReserve`, `TestLearnerCannotChooseWhereTheReserveIs`, `TestReserveServesRequestsOfSeveralSequences`, `TestRejectedJobFailsAtQueueTimeout`, `TestJobOverItsPinLimitWaitsAndBlocksNoOther`.
-- **Groups:** A reserve that is spread evenly has few groups of 4 slots. With one shard, it is now held in groups of up to half a worker, each at most a sixteenth of it. On 64 simulated workers, 0 of 4,221 requests with `n=4` were late, against 4,185 of 4,222.
-  Useful slots beside idle floors fell from 89% to 82% with best-effort requests of 150 ms, and stayed at 77% with those of 1 s. Tests: `TestReserveServesAWholeShareOfSeveralSequences`, `TestGroupedReserveOutlivesTheLossOfAWorker`.
-- **Open:** Wider requests are late (2,023 of 2,047 with `n=8`). Groups of whole workers were tried: useful slots fell to 45% in `TestNonPreemptiveSlotsAreLentToJobsThatAreAboutToEnd`, which requires 60%, and a small pool lost most of its reserve with one worker.
-  With several shards, the reserve follows the allotments' stripes, and grouping was not tried. `TestReserveOfSeveralShardsServesAWholeShareOfSeveralSequences` is expected to fail.
+- **Groups, undone** for `bug-grouped-reserve-is-lost-with-few-workers.md`: A reserve that is spread evenly has few groups of 4 slots. With one shard, it was held in groups of up to half a worker, each at most a sixteenth of it. On 64 simulated workers, 0 of 4,221 requests with `n=4` were late, against 4,185 of 4,222.
+  Useful slots beside idle floors fell from 89% to 82% with best-effort requests of 150 ms, and stayed at 77% with those of 1 s.
+- **Open:** A contract that fills most of its share with several sequences is late. Even with groups, wider requests were late (2,023 of 2,047 with `n=8`). Groups of whole workers were tried: useful slots fell to 45% in `TestNonPreemptiveSlotsAreLentToJobsThatAreAboutToEnd`, which requires 60%, and a small pool lost most of its reserve with one worker.
+  With several shards, the reserve follows the allotments' stripes, and grouping was not tried. `TestReserveServesAWholeShareOfSeveralSequences` is expected to fail.

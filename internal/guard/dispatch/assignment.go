@@ -51,14 +51,10 @@ func (a *assignedJobs) assignJob(now protocol.Time, job *Job, w *worker) Placeme
 	if f := job.flow; job.priority == protocol.PriorityConforming && !w.nonPreemptive && f.isProvisional(job) {
 		// With its two commits, a unary job that has been on its worker for this long is already late.
 		placement.DemoteAfter = toDuration(max(f.deadline-2*p.overhead, provisionalFactor*p.nominal))
-		job.isPreemptible = !f.isWithinAllowance(now, job)
 		job.isProvisional = true
 		f.provisionalCount += job.slotCount
 		// The worker's timer starts one commit later.
 		a.provisional.push(&job.expiryNode, job, float64(now.Add(placement.DemoteAfter+toDuration(2*p.overhead))))
-		if job.isPreemptible {
-			placement.DemoteAfter = time.Microsecond // 0 means never.
-		}
 	}
 	if job.priority == protocol.PriorityConforming && !job.isProvisional && job.mayExceedDeadline() {
 		runSeconds := job.getLongRunningSeconds()
@@ -96,7 +92,7 @@ func (a *assignedJobs) assignJob(now protocol.Time, job *Job, w *worker) Placeme
 		job.subset.last, job.subset.lastAt = w, now
 	}
 	job.isLight = job.priority == protocol.PriorityBestEffort && p.isLight(job.flow)
-	job.isLongRunning = job.priority == protocol.PriorityConforming && !job.isPreemptible && job.isExpectedLongRunning()
+	job.isLongRunning = job.priority == protocol.PriorityConforming && job.isExpectedLongRunning()
 	p.countJob(now, job, 1)
 	job.assignedAtStart = uint32(w.assigned)
 	a.scheduleReturn(now, job, queueWait)
@@ -137,7 +133,7 @@ func (a *assignedJobs) releaseSlot(now protocol.Time, job *Job, outcome *protoco
 	w.pool.countJob(now, job, -1)
 	w.pool.drained = false
 	a.feed.addEnd(job, outcome)
-	job.worker, job.isPreemptible = nil, false
+	job.worker = nil
 }
 
 // reclassifyJobs changes the priority or the length of the jobs whose time for that has come.

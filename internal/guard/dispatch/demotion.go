@@ -3,6 +3,7 @@ package dispatch
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
@@ -11,6 +12,9 @@ import (
 // share later: the floor is lowered, or the tenant has moved and also has jobs on a former shard. The scheduler then
 // demotes the newest of the contract's long-running jobs until the others fit the share, and promotes them
 // again, oldest first, once they fit.
+
+// restoredOutcomeTimeout is the time from a Restore in which the outcomes that the outage delayed should arrive.
+const restoredOutcomeTimeout = time.Second
 
 // mayExceedDeadline reports whether the job's size permits an execution time above its contract's deadline.
 func (j *Job) mayExceedDeadline() bool { return j.bound == 0 || j.bound > j.flow.deadline }
@@ -43,8 +47,8 @@ func (f *flow) listLongRunningJobs(now protocol.Time) (jobs []*Job) {
 	p := f.pool
 	for _, entry := range f.trackedJobs {
 		job, clock := entry.node.owner, now
-		if job.assignedAt == 0 {
-			// A restored job may have ended during the outage, so the time without a leader does not count.
+		if job.assignedAt == 0 && now.Sub(p.restoredAt) < restoredOutcomeTimeout {
+			// A restored job may have ended during the outage, so the time without a leader does not count yet.
 			clock = min(now, p.latestRestoredArrival.Add(now.Sub(p.restoredAt)))
 		}
 		if entry.key <= float64(clock) && job.worker.position >= 0 && job.worker.state == stateNormal {
@@ -139,7 +143,7 @@ func (a *assignedJobs) promoteJobsWithinShare(now protocol.Time, p *pool) {
 func (s *Scheduler) TakePromotedJobs() []*Job {
 	jobs := s.assigned.promotedJobs
 	s.assigned.promotedJobs = nil
-	return jobs
+	return slices.DeleteFunc(jobs, func(job *Job) bool { return !job.isTracked })
 }
 
 // TakeDemotedJobs returns the jobs that Tick has demoted although they have no Placement.DemoteAfter.
@@ -147,7 +151,8 @@ func (s *Scheduler) TakePromotedJobs() []*Job {
 func (s *Scheduler) TakeDemotedJobs() []*Job {
 	jobs := s.assigned.demotedJobs
 	s.assigned.demotedJobs = nil
-	return jobs
+	// A standby's list spans many calls of Tick, so a job may have been promoted, finished or reused since.
+	return slices.DeleteFunc(jobs, func(job *Job) bool { return !job.isPromotable })
 }
 
 // listHeldSlots returns the slots of the long-running conforming jobs of the tenants that have moved to another shard.

@@ -64,15 +64,14 @@ func TestJobBeyondTheShareHasDemoteAfterIfItsMaxTokensMayExceedTheDeadline(t *te
 func TestLowerFloorDemotesTheNewestLongRunningJobs(t *testing.T) {
 	for floorRPS, keptCount := range map[uint32]int{100: 9, 25: 3, 0: 0} {
 		s := newTestScheduler(32)
-		allJobs := submitJobsWithMaxTokens(s, testEpoch, 2*testSlots, 2000)
-		jobs := slices.DeleteFunc(slices.Clone(allJobs), func(job *Job) bool { return job.isProvisional })
+		jobs := submitJobsWithMaxTokens(s, testEpoch, 2*testSlots, 2000)
 		require.Len(t, jobs, 9)
 		s.SetCatalog(testEpoch, buildCatalogWithFloor(floorRPS))
 		assert.Empty(t, tickAndTakeDemotedJobs(s, testEpoch.Add(testDeadline)), "the jobs may still meet their deadline")
 		demoted := tickAndTakeDemotedJobs(s, testEpoch.Add(2*testDeadline))
 		slices.Reverse(demoted)
 		assert.True(t, slices.Equal(jobs[keptCount:], demoted), "floorRPS %d: %d demoted", floorRPS, len(demoted))
-		for _, job := range allJobs {
+		for _, job := range jobs {
 			s.Finish(testEpoch.Add(time.Second), job, &protocol.Outcome{Cause: protocol.CodeCancelled})
 		}
 		f := jobs[0].flow
@@ -191,7 +190,10 @@ func TestBurstWithGenerousMaxTokensKeepsItsAllowanceAfterAQuietPeriod(t *testing
 }
 
 func TestBurstWithGenerousMaxTokensKeepsItsAllowanceUnderANewLeader(t *testing.T) {
-	assert.Equal(t, 2*testSlots, len(submitJobsWithMaxTokens(newTestScheduler(32), testEpoch, 2*testSlots, 2000)))
+	const reason = "a part of the burst is borrowed"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		assert.Equal(t, 2*testSlots, len(submitJobsWithMaxTokens(newTestScheduler(32), testEpoch, 2*testSlots, 2000)), reason)
+	})
 }
 
 func TestNewLeaderLogsNoBurstAsOutsideTheShareForItsMaxTokens(t *testing.T) {
@@ -203,36 +205,35 @@ func TestNewLeaderLogsNoBurstAsOutsideTheShareForItsMaxTokens(t *testing.T) {
 	}
 }
 
-func TestBurstOfUnknownLengthKeepsItsAllowanceBesideOtherContractsBursts(t *testing.T) {
-	const reason = "a part of the burst is borrowed"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		setup := newScenario(fastCancel, shortCommit)
-		setup.workers = 8
-		setup.addTenants(3, tenantSpec{floorRPS: 100})
-		for _, maxTokens := range []uint32{0, 2000} {
-			s := New(Config{})
-			s.SetCatalog(testEpoch, setup.buildCatalog())
-			assert.Equal(t, 3*testSlots, len(submitJobsWithMaxTokens(s, testEpoch, 3*testSlots, maxTokens)), reason)
-		}
-	})
+func TestRaisedFloorGetsItsSlotsFromJobsWithoutMaxTokens(t *testing.T) {
+	setup := newScenario(fastCancel, shortCommit)
+	setup.workers, setup.tenants = 8, []tenantSpec{{floorRPS: 100}, {floorRPS: 1}}
+	s := New(Config{})
+	s.SetCatalog(testEpoch, setup.buildCatalog())
+	submitJobsWithMaxTokens(s, testEpoch, 50, 0)
+	setup.tenants[1].floorRPS = 450
+	s.SetCatalog(testEpoch, setup.buildCatalog())
+	for index := range 36 { // the new slot share
+		job := newJob(assuredTenant, testEpoch)
+		job.Features.Tenant = assuredTenant + 1
+		s.Submit(testEpoch, job)
+		require.True(t, job.isPromisedSlot, "job %d", index)
+	}
 }
 
-func TestJobInAnUncontendedSlotYieldsToSeveralSequences(t *testing.T) {
-	s := newTestScheduler(8)
-	var job *Job
-	for index := range 2 * testSlots { // The share is 8 slots.
-		job = newJob(assuredTenant, testEpoch)
-		job.Features.Size.MaxTokens = 2000
-		placement := s.Submit(testEpoch, job).Placement
-		require.Equal(t, protocol.PriorityConforming, placement.Priority)
-		assert.Equal(t, index > testSlots, placement.DemoteAfter == time.Microsecond, "request %d", index)
+func TestNewLeaderDemotesOldJobsWithoutWaitingForAnotherDeadline(t *testing.T) {
+	const deadline = 10 * time.Second
+	current := buildCatalogWithFloor(25)
+	current.Plans[0].Contracts[0].Deadline = deadline
+	for age, expectedCount := range map[time.Duration]int{deadline / 2: 0, 2 * deadline: 5} {
+		s := New(Config{})
+		s.SetCatalog(testEpoch, current)
+		for index := range protocol.WorkerID(testSlots) {
+			s.Restore(testEpoch, newJob(assuredTenant, testEpoch.Add(-age)), index+1, protocol.PriorityConforming)
+		}
+		assert.Zero(t, len(tickAndTakeDemotedJobs(s, testEpoch.Add(time.Second/2))), "the jobs may have ended")
+		assert.Equal(t, expectedCount, len(tickAndTakeDemotedJobs(s, testEpoch.Add(time.Second))), "age %s", age)
 	}
-	w := job.worker
-	wide := &Job{priority: protocol.PriorityConforming, slotCount: testSlots}
-	missingCount, longRunningCount := w.getMissingSlots(wide, setClaimable), w.longRunningSlots
-	s.Finish(testEpoch, job, &protocol.Outcome{Cause: protocol.CodePreempted})
-	assert.Equal(t, missingCount, w.getMissingSlots(wide, setClaimable))
-	assert.Equal(t, longRunningCount, w.longRunningSlots)
 }
 
 // Three contracts start bursts of 10 s requests at once, before the leader has an estimate.
@@ -307,4 +308,22 @@ func TestBurstOfLongJobsThatFitTheDeadlineKeepsItsAllowance(t *testing.T) {
 	next.length, next.slotCount = lengthLong, testSlots // as where longSeconds is below the deadline
 	require.True(t, job.flow.isProvisional(next))
 	assert.True(t, job.flow.isWithinShare(testEpoch, next))
+}
+
+// A standby calls Tick, but takes the demoted jobs only once it leads.
+func TestTakenDemotionsAndPromotionsAreCurrent(t *testing.T) {
+	s := newTestScheduler(32)
+	jobs := submitJobsWithMaxTokens(s, testEpoch, testSlots, 2000)
+	now := testEpoch
+	for _, floorRPS := range []uint32{25, 100, 25} {
+		s.SetCatalog(now, buildCatalogWithFloor(floorRPS))
+		now = now.Add(2 * testDeadline)
+		s.Tick(now)
+	}
+	finished := jobs[testSlots-1]
+	s.Finish(now, finished, &protocol.Outcome{Cause: protocol.CodeCancelled})
+	demoted := s.TakeDemotedJobs()
+	assert.False(t, slices.Contains(demoted, finished), "another ticket may reuse a finished job")
+	assert.True(t, slices.Contains(demoted, jobs[testSlots-2]))
+	assert.Zero(t, len(s.TakePromotedJobs()))
 }

@@ -171,23 +171,9 @@ func (f *flow) isExpectedToHoldItsSlot(now protocol.Time, job *Job) bool {
 		f.hasStoppedCompleting() && getSecondsBetween(f.busySince, now) > usualSeconds
 }
 
-// getUncontendedSlots returns how many slots beyond its share the contract can hold for a deadline, even if every
-// other contract, on any shard, uses its share and its burst meanwhile. Slots beyond all bursts are divided by share.
-func (f *flow) getUncontendedSlots() float64 {
-	p := f.pool
-	if p.hasNonPreemptive || p.maxSharedPromptTokens != 0 {
-		return 0 // Lent jobs may pin every slot beyond the reserve.
-	}
-	spareSlots := float64(p.totals.declaredSlots) - p.getTotalReserve() - p.burstSum
-	if spareSlots > 0 {
-		spareSlots *= f.share / max(sumFloats(p.sharesByShard), minDivisor)
-	}
-	return max(f.burst+spareSlots, 0)
-}
-
-// isLongOnlyByMaxTokens reports whether the job is lengthLong only because the pool has no estimate yet.
+// isLongOnlyByMaxTokens reports whether a job of one sequence is lengthLong only because the pool has no estimate yet.
 func (f *flow) isLongOnlyByMaxTokens(now protocol.Time, job *Job) bool {
-	return job.bound == 0 && job.getTokensPerSlot(job.Features.Size.MaxTokens) > untrainedLongTokens &&
+	return job.bound == 0 && job.slotCount == 1 && job.Features.Size.MaxTokens > untrainedLongTokens &&
 		job.expected <= f.deadline && !f.isShareHeldByLongRunningJobs() && f.demotedCount == 0 &&
 		getSecondsBetween(f.progressAt, now) <= max(f.pool.longSeconds, f.deadline)
 }
@@ -202,31 +188,13 @@ func (f *flow) exceedsDeadline(job *Job) bool {
 	return f.meanExecution*job.expected/meanPrediction > f.deadline
 }
 
-// isWithinShare reports whether a conforming job may run at PriorityConforming.
+// isWithinShare reports whether a conforming job may run at PriorityConforming,
+// which nothing preempts. Slots beyond the share are only for a burst: for a
+// limited time, and for jobs that are expected to release them by the deadline.
 func (f *flow) isWithinShare(now protocol.Time, job *Job) bool {
-	return f.isWithinAllowance(now, job) || f.mayUseUncontendedSlots(now, job)
-}
-
-// getExcessSlots returns how far the job's last slot would lie beyond the share.
-func (f *flow) getExcessSlots(job *Job) float64 {
+	// excess is how far the job's last slot would lie beyond the share.
 	usedSlots := f.counts[protocol.PriorityConforming] + f.demotedCount + f.otherShardSlots
-	return float64(usedSlots+job.slotCount-1) - f.getSustainedSlots()
-}
-
-// mayUseUncontendedSlots reports whether a job of unknown length, which nothing shows to be long, fits in
-// getUncontendedSlots. It then takes a slot like any conforming job, but has Job.isPreemptible.
-func (f *flow) mayUseUncontendedSlots(now protocol.Time, job *Job) bool {
-	if job.Features.Size.MaxTokens != 0 {
-		return f.isLongOnlyByMaxTokens(now, job) && f.getExcessSlots(job) < min(f.burst, f.getUncontendedSlots())
-	}
-	return !f.isExpectedToHoldItsSlot(now, job) && !f.exceedsDeadline(job) && !f.isShareHeldByLongRunningJobs() &&
-		f.excessSlotSeconds < f.getExcessLimit() && f.getExcessSlots(job) < f.getUncontendedSlots()
-}
-
-// isWithinAllowance reports whether a conforming job may have a slot that nothing preempts. Slots beyond the share
-// are only for a burst: for a limited time, and for jobs that are expected to release them by the deadline.
-func (f *flow) isWithinAllowance(now protocol.Time, job *Job) bool {
-	excess := f.getExcessSlots(job)
+	excess := float64(usedSlots+job.slotCount-1) - f.getSustainedSlots()
 	switch {
 	case f.isProvisional(job) && f.isExpectedToHoldItsSlot(now, job):
 		return false

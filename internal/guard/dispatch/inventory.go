@@ -20,7 +20,7 @@ type inventory struct {
 	// workersByID also holds unlisted workers of restored jobs. It costs a pointer
 	// for each past registration, and saves a map lookup for each proposed worker.
 	workersByID    []*worker
-	workersVersion uint32
+	workersVersion uint64
 	// checkedIndex is the element of workers that checkWorkers checked last.
 	checkedIndex int
 }
@@ -163,13 +163,13 @@ func (v *inventory) updateContracts() {
 		p.contracts = p.contracts[:0]
 		p.shareSum = 0
 		p.sharesByShard = nil
-		p.burstSum, p.maxConformingSlots = 0, 0
+		p.maxConformingSlots = 0
 		p.minDeadline = 0
 		p.maxDeadline = 0
 		p.maxShare, p.secondShare = 0, 0
 	}
 	for _, plan := range v.catalog.Plans[v.planIndex:] {
-		shares, bursts := map[*pool][]float64{}, map[*pool]float64{}
+		shares := map[*pool][]float64{}
 		for index := range plan.Contracts {
 			contract := &plan.Contracts[index]
 			if tenant := v.catalog.GetTenant(contract.Tenant); tenant != nil && contract.FloorRPS > 0 {
@@ -179,8 +179,6 @@ func (v *inventory) updateContracts() {
 				shares[p] = byShard
 				share := getEntry(&p.sharesByShard, int(tenant.Shard))
 				*share = max(*share, byShard[tenant.Shard])
-				bursts[p] += max(float64(contract.Burst), 1)
-				p.burstSum = max(p.burstSum, bursts[p])
 				p.maxConformingSlots = max(p.maxConformingSlots,
 					float64(contract.FloorRPS)*p.nominal+float64(contract.Burst))
 			}

@@ -38,9 +38,6 @@ type Job struct {
 	// isProvisional is set while the job counts in flow.provisionalCount. It is in
 	// assignedJobs.provisional, by its expiryNode, until it is demoted.
 	isProvisional bool
-	// isPreemptible is set for a provisional job beyond the allowance. Its worker may preempt it at once for another
-	// conforming job, because such jobs could otherwise leave no worker with room for several sequences.
-	isPreemptible bool
 	// isTracked is set while the job is in flow.trackedJobs, by its expiryNode.
 	isTracked bool
 	// isPromotable is set while the job is in flow.promotableJobs, by its expiryNode.
@@ -133,13 +130,14 @@ type Placement struct {
 
 // NewRestoredPlacement returns the placement of an earlier leader's assignment, whose timers are not in the log.
 // A gateway may still dispatch it, and without MaxWait it would wait on the worker until request_timeout.
-func NewRestoredPlacement(worker protocol.WorkerID, priority protocol.Priority) Placement {
-	return Placement{
-		Worker:   worker,
-		Priority: priority,
-		Preempt:  priority == protocol.PriorityConforming,
-		MaxWait:  minWorkerWait,
+// cancelDelay is the worker's. A job that left before it had passed would preempt again on its next worker.
+func NewRestoredPlacement(worker protocol.WorkerID, priority protocol.Priority, cancelDelay time.Duration) Placement {
+	placement := Placement{Worker: worker, Priority: priority, MaxWait: minWorkerWait}
+	if priority == protocol.PriorityConforming {
+		placement.Preempt = true
+		placement.MaxWait += max(cancelDelay, 0)
 	}
+	return placement
 }
 
 // ToAssignment returns the placement as a worker receives it.

@@ -332,9 +332,6 @@ func (w *worker) getMissingSlots(job *Job, tier setMask) int32 {
 	usedSlots := w.assigned
 	if tier&anyFree == 0 && job.priority != protocol.PriorityBestEffort {
 		usedSlots = w.counts[protocol.PriorityConforming] + w.totals.pinned
-		if job.priority == protocol.PriorityConforming {
-			usedSlots -= w.preemptibleSlots
-		}
 	}
 	return max(usedSlots+job.getSlotCountOn(w)-w.slots, 0)
 }

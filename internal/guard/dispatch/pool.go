@@ -46,9 +46,7 @@ type worker struct {
 	// prefillTokenTime is the registration's, in seconds.
 	prefillTokenTime float64
 	addressHash      uint64
-	catalogVersion   uint32 // inventory.workersVersion when it was last listed
-	// preemptibleSlots is the slots of the conforming jobs with isPreemptible.
-	preemptibleSlots int32
+	catalogVersion   uint64 // inventory.workersVersion when it was last listed
 	// preference is the decayed count of the learner's proposals of this worker for large jobs.
 	preference  float32
 	capacityRPS uint32
@@ -149,7 +147,6 @@ type pool struct {
 	maxShare      float64 // of one contract, on any shard
 	shareSum      float64 // of this shard's contracts
 	sharesByShard []float64
-	burstSum      float64 // of the contracts of all shards
 	// maxConformingSlots is the largest sum of one contract's share and burst.
 	maxConformingSlots float64
 	// maxShareTenant has maxShare, and secondShare is the largest share of the other tenants.
@@ -286,9 +283,6 @@ func (p *pool) countJob(now protocol.Time, job *Job, sign int32) {
 	}
 	if job.isLongRunning && priority == protocol.PriorityConforming {
 		w.longRunningSlots += delta
-	}
-	if job.isPreemptible && priority == protocol.PriorityConforming {
-		w.preemptibleSlots += delta
 	}
 	if job.isLight {
 		w.lightCount += delta

@@ -11,9 +11,6 @@ import (
 // maxUnreservedFraction is the largest part of the non-preemptive capacity that one worker without a reserve may have.
 const maxUnreservedFraction = 0.125
 
-// minReserveGroupCount bounds the part of a grouped reserve that the loss of one worker takes.
-const minReserveGroupCount = 16
-
 // compareSpeeds orders workers by their declared capacity for each slot, fastest first.
 func compareSpeeds(a, b *worker) int {
 	return cmp.Compare(uint64(b.capacityRPS)*uint64(a.declaredSlots), uint64(a.capacityRPS)*uint64(b.declaredSlots))
@@ -22,7 +19,6 @@ func compareSpeeds(a, b *worker) int {
 // spreadReserve deducts the reserve from each worker.pinLimit of a pool that is not split. The non-preemptive workers
 // reserve the same fraction of their slots, so that the reserve has their mean speed, and the loss of one takes only
 // its part. In a large pool, the slowest one is exempt, so that lent jobs of many sequences can run.
-// A large reserve is in groups of up to half a worker, so that it also serves jobs of several sequences.
 func (p *pool) spreadReserve() {
 	const roundingError = 1e-6
 	requiredRPS := float64(p.minNormalSlots) / max(p.nominal, minDivisorSeconds)
@@ -47,10 +43,6 @@ func (p *pool) spreadReserve() {
 	for _, w := range workers {
 		remainder += fraction * float64(w.declaredSlots)
 		reserved := math.Ceil(remainder - roundingError)
-		if reserved <= 0 {
-			continue
-		}
-		reserved = max(reserved, float64(min(p.minNormalSlots/minReserveGroupCount, int32(w.declaredSlots/2))))
 		remainder -= reserved
 		w.pinLimit -= int32(reserved)
 	}

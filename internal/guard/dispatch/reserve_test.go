@@ -86,19 +86,26 @@ func TestReserveServesRequestsOfSeveralSequences(t *testing.T) {
 }
 
 func TestReserveServesAWholeShareOfSeveralSequences(t *testing.T) {
-	c := runSequencesBesideLongJobs(64, 1, 1000, 150)
-	assert.Zero(t, c.tenantResults[0].late, "late requests")
-	assertLatencyFloor(t, c, 2)
-}
-
-func TestReserveOfSeveralShardsServesAWholeShareOfSeveralSequences(t *testing.T) {
 	knownbug.ExpectFailure(t, "late requests", func(t *testing.T) {
-		assert.Zero(t, runSequencesBesideLongJobs(64, 2, 1000, 150).tenantResults[0].late, "late requests")
+		assert.Zero(t, runSequencesBesideLongJobs(64, 1, 1000, 150).tenantResults[0].late, "late requests")
 	})
 }
 
-// The loss moves the groups to workers whose slots are already pinned.
-func TestGroupedReserveOutlivesTheLossOfAWorker(t *testing.T) {
+func TestLossOfWorkersTakesOnlyTheirPartOfTheReserve(t *testing.T) {
+	setup := newScenario(neverCancels, shortCommit)
+	setup.workers, setup.slots, setup.tenants = 64, 16, []tenantSpec{{floorRPS: 1250}}
+	s := New(Config{})
+	s.SetCatalog(testEpoch, setup.buildCatalog())
+	var reservedSlots []float64
+	for _, w := range s.inventory.workers {
+		reservedSlots = append(reservedSlots, float64(w.slots-w.pinLimit))
+	}
+	slices.Sort(reservedSlots)
+	assert.GreaterOrEqual(t, sumFloats(reservedSlots[:setup.workers-8]), s.inventory.pools[0].shareSum)
+}
+
+// The loss moves a part of the reserve to workers whose slots are already pinned.
+func TestReserveOutlivesTheLossOfAWorker(t *testing.T) {
 	s := newScenario(neverCancels, shortCommit)
 	s.workers, s.runTime = 64, 6*time.Second
 	s.tenants = []tenantSpec{

@@ -41,7 +41,9 @@ func (w *worker) wouldTakeReservedSlots(job *Job) bool {
 	if job.Features.Tenant == p.maxShareTenant {
 		share = p.secondShare
 	}
-	remainingSlots := int32(w.declaredSlots) - w.longRunningSlots - w.totals.pinned - job.getSlotCountOn(w)
+	// longRunningSlots would omit the jobs of unknown length until their deadline has passed.
+	usedSlots := w.counts[protocol.PriorityConforming] + w.totals.pinned
+	remainingSlots := int32(w.declaredSlots) - usedSlots - job.getSlotCountOn(w)
 	return share > 1 && float64(remainingSlots) < min(math.Ceil(share), float64(w.declaredSlots))
 }
 

@@ -65,8 +65,17 @@ func TestConformingRequestsOfSeveralSequencesAreOnTimeUnderOverload(t *testing.T
 }
 
 func TestSequencesCountTowardTheSlotShare(t *testing.T) {
-	s := newTestScheduler(8) // The share is 8 slots.
-	completeJobs(s)          // The estimate shows that the next jobs exceed the deadline.
+	t.Run("untrained", func(t *testing.T) { checkSequencesAgainstTheSlotShare(t, newTestScheduler(8)) })
+	t.Run("trained", func(t *testing.T) {
+		s := newTestScheduler(8)
+		completeJobs(s) // The estimate shows that the next jobs exceed the deadline.
+		checkSequencesAgainstTheSlotShare(t, s)
+	})
+}
+
+// checkSequencesAgainstTheSlotShare submits 4 jobs of 4 sequences to s, whose contract has a share of 8 slots.
+func checkSequencesAgainstTheSlotShare(t *testing.T, s *Scheduler) {
+	t.Helper()
 	for index := range 4 {
 		job := newJob(assuredTenant, testEpoch)
 		job.Features.Size = protocol.RequestSize{MaxTokens: 4 * 2 * untrainedLongTokens, Sequences: 4}
@@ -123,6 +132,17 @@ func TestSequencesThatFitNoWorkerDelayNoOtherContract(t *testing.T) {
 
 func TestSequencesStartBesideUnexpectedlyLongConformingJobs(t *testing.T) {
 	assertLatencyFloor(t, runSequencesBesideLongConformingJobs(1, true), 2)
+}
+
+func TestJobsThatStartWithinOneDeadlineLeaveTheReservedSlots(t *testing.T) {
+	setup := newScenario(fastCancel, shortCommit)
+	setup.workers, setup.slots = 4, 16
+	setup.tenants = []tenantSpec{{floorRPS: 300}, {floorRPS: 170}} // The shares are 24 and 13.6 slots.
+	s := New(Config{})
+	s.SetCatalog(testEpoch, setup.buildCatalog())
+	assert.Equal(t, 24, len(submitJobsWithMaxTokens(s, testEpoch, 24, 0)))
+	w := s.inventory.pools[0].reservedWorker
+	assert.GreaterOrEqual(t, int(w.slots-w.assigned), 14)
 }
 
 // runSequencesAfterAFloorIncrease raises the first contract's floor after the long jobs have started on every worker.

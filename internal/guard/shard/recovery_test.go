@@ -203,3 +203,19 @@ func TestRestoredAssignmentLimitsTheWaitOnItsWorker(t *testing.T) {
 	require.Equal(t, ticket.Assignment.ID, restored.ID)
 	require.Positive(t, restored.MaxWait)
 }
+
+func TestRestoredAssignmentWaitsForTheSlotThatItPreempts(t *testing.T) {
+	const cancelDelay = 2 * time.Second
+	f := newFixture(t, 100)
+	ticket := f.admit(1, "a")
+	workers := slices.Clone(f.catalog.Workers)
+	for index := range workers {
+		workers[index].CancelDelay = cancelDelay
+	}
+	f.changeCatalog(catalog.Change{Workers: workers})
+	f.elect()
+	watch := protocol.Watch{Handle: ticket.Handle, Ticket: ticket.Decision, Key: protocol.NewRequestKey(1, []byte("a"))}
+	restored := f.send(1, request{Watches: []protocol.Watch{watch}})[0].Assignment
+	require.True(t, restored.Preempt)
+	require.Greater(t, restored.MaxWait, restored.PreemptAfter+cancelDelay)
+}

@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -50,7 +51,11 @@ func (r *restorer) restoreAssignment(open *ticket) {
 	state := r.tickets.getState(open)
 	open.assignment = state.Assignment
 	open.hasImpliedHolder = true
-	open.placement = dispatch.NewRestoredPlacement(state.Worker, state.Priority)
+	var cancelDelay time.Duration
+	if worker := r.step.catalog.GetWorker(state.Worker); worker != nil {
+		cancelDelay = worker.CancelDelay
+	}
+	open.placement = dispatch.NewRestoredPlacement(state.Worker, state.Priority, cancelDelay)
 }
 
 // restoreJobs gives a new scheduler a job for each open ticket. The sweep queues the unassigned ones again.

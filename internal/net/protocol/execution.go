@@ -286,7 +286,8 @@ type Stop struct {
 
 // DemotionTimeout ends a demotion that no Stop renews.
 // Demotions are not in the log, so a new leader decides them again.
-const DemotionTimeout = 2 * time.Second
+// The timeout outlasts an election and that decision.
+const DemotionTimeout = 10 * time.Second
 
 // Code implements codec.Codable.
 func (s *Stop) Code(c *codec.Coder) {
