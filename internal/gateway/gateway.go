@@ -275,7 +275,7 @@ func newGateway(peers context.Context, config Config) (*gateway, error) {
 		peers:  peers,
 		endpoint: transport.Endpoint{
 			Credentials: config.Credentials,
-			Incarnation: transport.NewIncarnation().WithNameTag(config.Name),
+			Incarnation: (transport.NewIncarnation() >> 1).WithNameTag(config.Name), // The lowest bit is not random.
 			Logger:      config.Logger,
 			Lineage:     transport.NewFollowerTracker(),
 		},

@@ -30,7 +30,6 @@ type gatewayState struct {
 	counted  Range
 	lastSeen protocol.Window
 	final    bool
-	nameTag  uint16
 }
 
 // Tracker follows the Gateway and Counts records of one shard.
@@ -60,7 +59,7 @@ func (c *Tracker) ObserveTime(now, rangeEnd protocol.Time) {
 func (c *Tracker) ObserveGateway(id protocol.Incarnation, now protocol.Window) {
 	state := c.gateways[id]
 	if state == nil {
-		state = &gatewayState{id: id, counted: Range{now, now - 1}, nameTag: id.GetNameTag()}
+		state = &gatewayState{id: id, counted: Range{now, now - 1}}
 		c.gateways[id] = state
 	}
 	state.lastSeen = now
@@ -110,17 +109,22 @@ func (c *Tracker) Merge(other *Tracker) {
 // LacksPredecessor reports whether the earliest gateway of some name starts in window first or later. An earlier part
 // of the log may then have a gateway of that name that was silent until that start.
 func (c *Tracker) LacksPredecessor(first protocol.Window) bool {
-	hasStarted := map[uint16]bool{}
+	hasStarted := map[uint32]bool{}
 	for _, state := range c.gateways {
-		hasStarted[state.nameTag] = hasStarted[state.nameTag] || state.counted.First < first
+		nameTag := state.id.GetNameTag()
+		hasStarted[nameTag] = hasStarted[nameTag] || state.counted.First < first
 	}
 	return slices.Contains(slices.Collect(maps.Values(hasStarted)), false)
 }
 
+// isOutlivedBy reports whether other has the gateway's name, and a record after its last one.
+func (s *gatewayState) isOutlivedBy(other *gatewayState) bool {
+	return other.id.HasSameNameTag(s.id) && other.lastSeen > s.lastSeen
+}
+
 // isReplacedBy reports whether other has the gateway's name, starts after its last record, and outlives it.
 func (s *gatewayState) isReplacedBy(other *gatewayState) bool {
-	return other.nameTag == s.nameTag && other.counted.First >= s.lastSeen &&
-		other.counted.First > s.counted.First && other.lastSeen > s.lastSeen
+	return s.isOutlivedBy(other) && other.counted.First >= max(s.lastSeen, s.counted.First)
 }
 
 // ListGaps returns the parts of bounds, possibly overlapping, that are uncounted, or that
@@ -152,11 +156,14 @@ func (c *Tracker) ListSilences(excluded *Tracker) (gaps []Range) {
 	slices.SortFunc(silent, func(a, b *gatewayState) int {
 		return cmp.Or(cmp.Compare(a.lastSeen, b.lastSeen), cmp.Compare(a.counted.Last, b.counted.Last))
 	})
+	successors := slices.Clone(byStart)
 	for _, state := range silent {
 		gap := Range{state.counted.Last + 1, state.lastSeen + MaxSilentWindows}
-		if index := slices.IndexFunc(byStart, state.isReplacedBy); index >= 0 {
-			gap.Last = byStart[index].counted.First
-			byStart = slices.Delete(byStart, index, index+1)
+		if index := slices.IndexFunc(successors, state.isReplacedBy); index >= 0 {
+			// Only the first gateway that outlives it can extend the gap. A later one is a restart of that one.
+			first := byStart[slices.IndexFunc(byStart, state.isOutlivedBy)]
+			gap.Last = min(successors[index].counted.First, max(gap.Last, first.counted.First))
+			successors = slices.Delete(successors, index, index+1)
 		}
 		if excluded == nil || excluded.gateways[state.id] == nil {
 			gaps = append(gaps, gap)
