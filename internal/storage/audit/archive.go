@@ -165,12 +165,20 @@ func archiveControlTail(ctx context.Context, dataDirectory, archiveDirectory str
 // Prune deletes the shards' sealed segments of which archiveDirectory holds verified copies,
 // and returns their count. The control log, which is small and holds the names, stays whole.
 func Prune(ctx context.Context, dataDirectory, archiveDirectory string) (removedCount int, err error) {
+	return pruneShards(ctx, dataDirectory, archiveDirectory, writePrunedFile)
+}
+
+func pruneShards(
+	ctx context.Context,
+	dataDirectory, archiveDirectory string,
+	writeFile prunedFileWriter,
+) (removedCount int, err error) {
 	groups, err := checkArchive(ctx, dataDirectory, archiveDirectory)
 	if err != nil {
 		return 0, err
 	}
 	for _, group := range groups[1:] {
-		count, err := pruneShard(ctx, dataDirectory, archiveDirectory, group)
+		count, err := pruneShard(ctx, dataDirectory, archiveDirectory, group, ignoreFullDisk(writeFile))
 		removedCount += count
 		if err != nil {
 			return removedCount, fmt.Errorf("%s: %w", protocol.GetGroupName(group), err)

@@ -38,6 +38,7 @@ func extendPrunedGateways(
 	shardDirectory string,
 	segments []Segment,
 	tracker *coverage.Tracker,
+	writeFile prunedFileWriter,
 ) error {
 	startTime, err := readStartTime(ctx, segments)
 	if err != nil || len(segments) == 0 {
@@ -51,7 +52,7 @@ func extendPrunedGateways(
 		startTime = min(startTime, previous.StartTime)
 		tracker.MergeGateways(previous.Gateways, coverage.Range{Last: maxTime.Window()})
 	}
-	return writePrunedFile(path, lastIndex, PrunedGateways{startTime, lastIndex, tracker.ListGateways()})
+	return writeFile(path, lastIndex, PrunedGateways{startTime, lastIndex, tracker.ListGateways()})
 }
 
 // addPrunedGateways adds the gateways whose last record precedes the first readable entry of shard. Without a

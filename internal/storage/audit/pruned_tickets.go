@@ -39,7 +39,12 @@ func (d Directories) ReadPrunedTickets(_ context.Context, group uint32) PrunedTi
 
 // pruneShard is wal.Prune, followed by an update of the shard's PrunedTickets and PrunedGateways from the
 // archive's copies.
-func pruneShard(ctx context.Context, dataDirectory, archiveDirectory string, group uint32) (int, error) {
+func pruneShard(
+	ctx context.Context,
+	dataDirectory, archiveDirectory string,
+	group uint32,
+	writeFile prunedFileWriter,
+) (int, error) {
 	name := protocol.GetGroupName(group)
 	path, archivePath := filepath.Join(dataDirectory, name), filepath.Join(archiveDirectory, name)
 	before, beforeError := wal.OpenReaderWithLostGaps(path)
@@ -56,8 +61,8 @@ func pruneShard(ctx context.Context, dataDirectory, archiveDirectory string, gro
 		tickets := Directories{dataDirectory}.ReadPrunedTickets(ctx, group)
 		gateways := &gatewayRecords{tracker: coverage.NewTracker()}
 		if err = tickets.applySegments(ctx, group, segments, gateways); err == nil {
-			err = errors.Join(writePrunedFile(filepath.Join(path, prunedTicketsName), after.Start.Index, tickets),
-				extendPrunedGateways(ctx, path, segments, gateways.tracker))
+			err = errors.Join(writeFile(filepath.Join(path, prunedTicketsName), after.Start.Index, tickets),
+				extendPrunedGateways(ctx, path, segments, gateways.tracker, writeFile))
 		}
 	}
 	return removedCount, err
@@ -108,6 +113,20 @@ func readPrunedFile(path string, target any) bool {
 	}
 	content, err := DecodeEntryRange(data)
 	return err == nil && len(content.Entries) == 1 && json.Unmarshal(content.Entries[0].Data, target) == nil
+}
+
+// prunedFileWriter is the type of writePrunedFile.
+type prunedFileWriter func(path string, prunedIndex uint64, value any) error
+
+// ignoreFullDisk makes writeFile keep the old file on a full disk, which a running guard can fill again at once.
+// Readers treat an old file as incomplete.
+func ignoreFullDisk(writeFile prunedFileWriter) prunedFileWriter {
+	return func(path string, prunedIndex uint64, value any) error {
+		if err := writeFile(path, prunedIndex, value); !wal.IsDiskFull(err) {
+			return err
+		}
+		return nil
+	}
 }
 
 func writePrunedFile(path string, prunedIndex uint64, value any) error {

@@ -351,7 +351,7 @@ func (d directory) pruneSegments(ctx context.Context, archive directory) (remove
 		if r.lastIndex > pruned.Index {
 			pruned = archived.Last
 			markerError = d.writeCheckpoint(ctx, prunedName, head.Group, pruned)
-			if markerError != nil && !errors.Is(markerError, syscall.ENOSPC) && !errors.Is(markerError, syscall.EDQUOT) {
+			if markerError != nil && !IsDiskFull(markerError) {
 				return removedCount, markerError
 			}
 		}
@@ -366,6 +366,11 @@ func (d directory) pruneSegments(ctx context.Context, archive directory) (remove
 		return removedCount, d.writeCheckpoint(ctx, prunedName, head.Group, pruned)
 	}
 	return removedCount, nil
+}
+
+// IsDiskFull reports whether err is a lack of disk space or quota.
+func IsDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 // listArchivedGaps returns the segments of archive that d should have but lacks, as it does after a prune that
