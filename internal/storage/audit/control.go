@@ -32,6 +32,8 @@ type controlHistory struct {
 	firstTime, lastTime protocol.Time
 	// followingGap is the lost range after segments, or nil.
 	followingGap *wal.Gap
+	// snapshotIndex is that of the snapshot from which catalog continues, or 0. changes may lack entries up to it.
+	snapshotIndex uint64
 }
 
 func newControlHistory() *controlHistory {
@@ -47,8 +49,8 @@ func (h *controlHistory) getLastIndex() uint64 {
 
 // extend applies the entries of segments that are not yet applied.
 func (h *controlHistory) extend(ctx context.Context, segments []Segment) error {
-	if len(segments) == 0 || segments[0].FirstIndex > 1 {
-		return errors.New("the start of the control log is missing, or a segment of it is lost: pass its --archive")
+	if len(segments) == 0 || segments[0].FirstIndex > h.snapshotIndex+1 {
+		return errors.New("the start of the control log is missing or partly lost: pass its --archive, or --data-dir")
 	}
 	h.followingGap = segments[len(segments)-1].FollowingGap
 	applied := h.getLastIndex()
@@ -66,7 +68,10 @@ func (h *controlHistory) extend(ctx context.Context, segments []Segment) error {
 		}
 		for _, change := range changes {
 			h.firstTime, h.lastTime = cmp.Or(h.firstTime, change.Time), max(h.lastTime, change.Time)
-			h.catalog, h.changes = h.catalog.Apply(change.Change), append(h.changes, change)
+			h.changes = append(h.changes, change)
+			if change.index > h.snapshotIndex {
+				h.catalog = h.catalog.Apply(change.Change)
+			}
 			if change.PlansVersion != 0 {
 				h.planChanges = append(h.planChanges, change)
 			}

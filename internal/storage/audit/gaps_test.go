@@ -2,6 +2,7 @@ package audit_test
 
 import (
 	"io"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -129,6 +130,41 @@ func TestNewArchiveCopiesALostSegmentFromTheOldOne(t *testing.T) {
 	}
 }
 
+func TestSnapshotSuppliesTheBillsAfterALostControlSegment(t *testing.T) {
+	for _, hasRestore := range []bool{false, true} {
+		data, current := writeSegmentPerTicket(t), audittest.NewHistory(1, 0, 1).Catalog
+		lost := &catalog.Change{Time: getTime(5), Tenants: []catalog.Tenant{{ID: 1, Name: "created-in-gap"}}}
+		if hasRestore {
+			lost.Restore = catalog.Restore{Epoch: 1, ResumedAt: lost.Time, Loss: catalog.LossUnacknowledged}
+		}
+		later := &catalog.Change{Time: getTime(100), Tenants: []catalog.Tenant{{ID: 2, Name: "created-later"}}}
+		var segments [][][]byte
+		for _, change := range []*catalog.Change{current.Snapshot(), lost, {Time: getTime(60)}} {
+			segments = append(segments, [][]byte{codec.Append(nil, change)})
+		}
+		require.NoError(t, os.RemoveAll(filepath.Join(data, "control")))
+		waltest.WriteLogWithSnapshot(t, filepath.Join(data, "control"), 0, segments,
+			codec.Append(nil, current.Apply(lost).Snapshot()), [][]byte{codec.Append(nil, later)})
+		loseSegment(t, data, protocol.ControlGroup, 1)
+
+		log := openDirectories(t, data)
+		for from, expectedCount := range map[float64]uint64{65: 2, 1: 8} {
+			usage, err := log.ComputeUsage(t.Context(), audit.Query{From: getTime(from).UTC(), To: getTime(81).UTC()})
+			if hasRestore && from < 60 {
+				require.ErrorContains(t, err, "of the control log are lost")
+				continue
+			}
+			require.NoError(t, err)
+			require.True(t, usage.Final)
+			require.Equal(t, []any{"created-in-gap", expectedCount, "created-later"},
+				[]any{usage.Tenants[0].Name, usage.Tenants[0].BilledRequests, usage.Tenants[1].Name})
+		}
+		_, err := log.ComputeReport(t.Context(), audit.Query{From: getTime(65).UTC()})
+		require.ErrorContains(t, err, "of the control log are lost")
+	}
+}
+
+// The directory has no snapshot, like an archive.
 func TestPeriodsAfterALostControlSegmentStayReadable(t *testing.T) {
 	knownbug.ExpectFailure(t, "of the control log are lost", func(t *testing.T) {
 		data := writeSegmentPerTicket(t)

@@ -59,27 +59,36 @@ type Log struct {
 // later ones continue them: list archives before a cluster.
 func Open(ctx context.Context, sources ...Source) (*Log, error) {
 	log := &Log{sources: sources, control: newControlHistory()}
-	// The control log is read again after the shards, so that it names all that they refer to.
-	for isCurrent := false; !isCurrent; {
-		segments, err := listSegments(ctx, sources, protocol.ControlGroup)
-		if err != nil {
-			return nil, err
-		}
-		if err := log.control.extend(ctx, segments); err != nil {
-			return nil, err
-		}
-		isCurrent = true
-		for _, shard := range log.control.catalog.Shards[len(log.shards):] {
-			segments := []Segment{}
-			if len(shard.Pending) == 0 {
-				if segments, err = listSegments(ctx, sources, shard.ID.Group()); err != nil {
-					return nil, err
-				}
-			}
-			log.shards, isCurrent = append(log.shards, segments), false
-		}
+	listControl := func() ([]Segment, error) { return listSegments(ctx, sources, protocol.ControlGroup) }
+	if err := log.listGroups(ctx, listControl); err != nil {
+		return nil, err
 	}
 	return log, nil
+}
+
+// listGroups applies the control segments of listControl, and lists the segments of every shard.
+func (l *Log) listGroups(ctx context.Context, listControl func() ([]Segment, error)) error {
+	// The control log is read again after the shards, so that it names all that they refer to.
+	for isCurrent := false; !isCurrent; {
+		segments, err := listControl()
+		if err != nil {
+			return err
+		}
+		if err := l.control.extend(ctx, segments); err != nil {
+			return err
+		}
+		isCurrent = true
+		for _, shard := range l.control.catalog.Shards[len(l.shards):] {
+			segments := []Segment{}
+			if len(shard.Pending) == 0 {
+				if segments, err = listSegments(ctx, l.sources, shard.ID.Group()); err != nil {
+					return err
+				}
+			}
+			l.shards, isCurrent = append(l.shards, segments), false
+		}
+	}
+	return nil
 }
 
 // CountUncommitted returns the count of shard entries that were left out because the disks
@@ -118,14 +127,20 @@ type filter struct {
 	requestID string
 }
 
+func (q Query) getBounds() (from, to protocol.Time) {
+	from, to = minTime, maxTime
+	if !q.From.IsZero() {
+		from = protocol.Time(q.From.UnixMicro())
+	}
+	if !q.To.IsZero() {
+		to = protocol.Time(q.To.UnixMicro())
+	}
+	return from, to
+}
+
 func (l *Log) resolveQuery(query Query) (filter, error) {
-	result := filter{from: minTime, to: maxTime, requestID: query.RequestID}
-	if !query.From.IsZero() {
-		result.from = protocol.Time(query.From.UnixMicro())
-	}
-	if !query.To.IsZero() {
-		result.to = protocol.Time(query.To.UnixMicro())
-	}
+	result := filter{requestID: query.RequestID}
+	result.from, result.to = query.getBounds()
 	if result.from > result.to {
 		return result, fmt.Errorf("--from %s is after --to %s", formatTime(result.from), formatTime(result.to))
 	}

@@ -161,6 +161,10 @@ func (s *scan) visitWindows(
 
 // ComputeUsage returns the bills of the selected tenants.
 func (l *Log) ComputeUsage(ctx context.Context, query Query) (*Usage, error) {
+	l, err := l.bridgeControlGap(ctx, query)
+	if err != nil {
+		return nil, err
+	}
 	s, err := l.newScan(ctx, query, decisionLead)
 	if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@
 package waltest
 
 import (
+	"io"
 	"os"
 	"testing"
 
@@ -14,6 +15,19 @@ import (
 // for each element of sealed, then the unsealed tail. Like a real log, it also has entries of
 // other kinds, so the application entries' indexes start at 2 and skip one after each segment.
 func WriteLog(t testing.TB, directory string, group uint32, sealed [][][]byte, tail [][]byte) {
+	t.Helper()
+	WriteLogWithSnapshot(t, directory, group, sealed, nil, tail)
+}
+
+// WriteLogWithSnapshot is WriteLog with snapshot, unless it is nil, at the end of the sealed segments.
+func WriteLogWithSnapshot(
+	t testing.TB,
+	directory string,
+	group uint32,
+	sealed [][][]byte,
+	snapshot []byte,
+	tail [][]byte,
+) {
 	t.Helper()
 	options := wal.Options{Directory: directory, Group: group, Member: 1}
 	entries := []wal.Entry{{Index: 1, Term: 1, Kind: wal.KindEmpty}}
@@ -30,6 +44,14 @@ func WriteLog(t testing.TB, directory string, group uint32, sealed [][][]byte, t
 		appendEntries(wal.KindApplication, payloads...)
 		appendEntries(wal.KindSeal, nil)
 		checkpoint, err = store.Seal(t.Context(), checkpoint, entries[checkpoint.Index:])
+		require.NoError(t, err)
+	}
+	if snapshot != nil {
+		_, err = store.WriteSnapshot(t.Context(), wal.SnapshotInfo{Checkpoint: checkpoint, Term: 1},
+			func(writer io.Writer) error {
+				_, err := writer.Write(snapshot)
+				return err
+			})
 		require.NoError(t, err)
 	}
 	appendEntries(wal.KindApplication, tail...)
