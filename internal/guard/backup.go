@@ -101,6 +101,12 @@ func RestoreBackups(ctx context.Context, config RestoreConfig) (_ []CopiedGroup,
 		return nil, fmt.Errorf("guard %q is replaced, or was not a member at the backup: if it has replaced one since, "+
 			"restore every guard with --replace OLD=%[1]s=HOST:PORT", config.Name)
 	}
+	// Such a guard would never learn the new epoch, and neither would the workers that send heartbeats to it.
+	isVoter := func(image *groupImage) bool { return slices.Contains(image.voters, member.ID) }
+	if member.Leaving && !slices.ContainsFunc(slices.Collect(maps.Values(images)), isVoter) {
+		return nil, fmt.Errorf("guard %q had left every group at the backup: keep it stopped, restore the others, "+
+			"and repeat 'floorguard member remove %[1]s'", config.Name)
+	}
 	restored.Self, restored.CatalogVersion, restored.Members = member.ID, current.Version, current.Members
 	if err := images.selectHostedShards(ctx, current, config.Target, member.ID); err != nil {
 		return nil, err
