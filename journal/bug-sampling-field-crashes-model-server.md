@@ -1,4 +1,4 @@
-# A sampling field beside a schema crashed llama.cpp and Ollama (partly open)
+# A sampling field beside a schema crashed llama.cpp and Ollama
 
 - **Found by** an independent tester (a model) of clients; further values by the model that fixed the worker.
 - **Symptom.** With a JSON schema, `repeat_penalty: 0` or `frequency_penalty: 3e38` aborted the server, and other tenants' streams failed. 300,000 `dry_sequence_breakers` stalled llama.cpp.
@@ -8,5 +8,4 @@
   Tools with `tool_choice: "none"` no longer count as constrained output.
 - **Cost.** At most 128 sequence breakers. The tiny model needs 8 ms for 256; no real vocabulary was measured.
 - **Test.** `TestLlamaServerSurvivesSamplingFieldsBesideASchema`, `TestOllamaGetsNoFatalSamplingField`.
-- **Open.** The DRY penalty grows exponentially with a repetition, so a `const` of 300 equal characters crashes llama.cpp with the usual `dry_multiplier` of 0.8. No range excludes that, and refusing DRY
-  with all constrained output would refuse ordinary requests with tools. Expected to fail: `TestRepetitionPenaltyOnAForcedOutputKeepsLlamaCppLive`.
+- **Related.** No range excludes the overflow of the DRY penalty: `bug-dry-penalty-crashes-llama-cpp.md`.

@@ -82,6 +82,7 @@ func (o *jsonObject) checkLlamaCppInputs(p *profile, endpoint protocol.Endpoint)
 	if err := o.checkSamplingRanges(llamaCppSamplingRanges); err != nil {
 		return err
 	}
+	o.limitDRYPenalty(p)
 	return o.prepareConstrainedSampling()
 }
 

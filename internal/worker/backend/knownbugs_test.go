@@ -129,19 +129,6 @@ func TestLongPromptFailsNoOtherRequestInAUnifiedCache(t *testing.T) {
 	})
 }
 
-func TestRepetitionPenaltyOnAForcedOutputKeepsLlamaCppLive(t *testing.T) {
-	t.Parallel()
-	const reason = "the server has aborted"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		config, _ := startLlamaServer(t)
-		f := startFixture(t, config, 2, time.Second)
-		result, _ := f.waitForResult(f.submitRequest(protocol.EndpointCompletions, `{"prompt":"a","max_tokens":400,`+
-			`"dry_multiplier":0.8,"temperature":0.5,"top_p":1,"min_p":0,"seed":1,`+
-			`"json_schema":{"const":"`+strings.Repeat("1", 300)+`"}}`))
-		require.NotEqual(t, protocol.CodeWorkerError, result.Outcome.Cause, reason)
-	})
-}
-
 func TestPromptOfAnotherWorkerOnTheSameOllamaIsNoHang(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "Condition satisfied", func(t *testing.T) {

@@ -8,8 +8,11 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"net/url"
 	"strings"
 	"time"
+
+	"github.com/tidwall/gjson"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/worker/backend/httpclient"
@@ -43,6 +46,8 @@ type profile struct {
 	addsBOSToken bool
 	// processID is the result of fetchProcessID, and "" on any server but llama.cpp.
 	processID string
+	// samplingDefaults is the JSON object of llama.cpp's values for the fields that a request omits, or "".
+	samplingDefaults string
 	// contextTokens is the context length of a server that truncates prompts, or 0.
 	contextTokens int64
 	// probeTime is the latency of a probe, and so more than the time of a token. It is 0 before the first.
@@ -167,6 +172,7 @@ func (b *Backend) learnProfile(ctx context.Context) (*profile, error) {
 	b.learnProgressSource(ctx, p)
 	if p.usesLlamaCppServer() {
 		p.addsBOSToken, p.processID = b.checkBOSToken(ctx), b.fetchProcessID(ctx, b.client)
+		p.samplingDefaults = b.fetchGenerationSettings(ctx).Get("params").Raw
 	}
 	if !p.usesLlamaCppServer() && p.progress != progressOllama { // Those two ignore the field.
 		_, err = b.sendProbe(ctx, b.buildProbe(p, 1, probeFields{cacheSaltField: "probe"}))
@@ -176,6 +182,16 @@ func (b *Backend) learnProfile(ctx context.Context) (*profile, error) {
 		p.acceptsCacheSalt = err == nil
 	}
 	return p, nil
+}
+
+// fetchGenerationSettings returns llama.cpp's default_generation_settings, or an empty result.
+func (b *Backend) fetchGenerationSettings(ctx context.Context) gjson.Result {
+	result, _ := b.client.fetchReply(ctx, message{path: b.getPropertiesPath()}, b.config.ProbeTimeout)
+	return gjson.GetBytes(result.body, "default_generation_settings")
+}
+
+func (b *Backend) getPropertiesPath() string {
+	return "/props?model=" + url.QueryEscape(b.getServerModel())
 }
 
 // findValidProbe returns the first combination of endpoint and limit field that the server answers and obeys.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"net/http"
-	"net/url"
 	"strconv"
 	"strings"
 
@@ -34,7 +33,7 @@ func (r *rewrittenRequest) needsPromptLengthCheck(job *core.Job) bool {
 // checkPromptLengths blocks, and returns the server's own error for a prompt that does not fit the context of a slot.
 // It passes a request for which the server gives no context length, prompt or tokens.
 func (b *Backend) checkPromptLengths(c *call) error {
-	properties, err := b.fetchForCall(c, "/props?model="+url.QueryEscape(b.getServerModel()), nil)
+	properties, err := b.fetchForCall(c, b.getPropertiesPath(), nil)
 	contextTokens := int(gjson.GetBytes(properties, "default_generation_settings.n_ctx").Int())
 	if err != nil || contextTokens <= 0 {
 		return err

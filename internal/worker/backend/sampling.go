@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 
@@ -15,6 +16,10 @@ const (
 	// maxSequenceBreakers bounds dry_sequence_breakers. llama.cpp searches its vocabulary for each, and no slot
 	// generates meanwhile.
 	maxSequenceBreakers = 128
+	// defaultDRYBase is llama.cpp's dry_base without --dry-base.
+	defaultDRYBase = 1.75
+	// minDRYMinP is a min_p that removes only tokens which are practically never sampled.
+	minDRYMinP = 1e-30
 )
 
 // samplingRange has the values of a field for which a server never samples a token that its grammar has masked.
@@ -37,6 +42,7 @@ var (
 		{"repeat_penalty", 1.0 / maxSamplingValue, maxSamplingValue, ""},
 		{"typical_p", 0, math.Inf(1), ""},
 		{"dry_multiplier", 0, maxSamplingValue, ""},
+		{"dry_base", math.Inf(-1), maxSamplingValue, ""},
 		{"dry_allowed_length", 0, math.MaxInt32, "dry_multiplier"},
 		{"xtc_threshold", 1e-30, math.Inf(1), "xtc_probability"},
 		{"dynatemp_range", math.Inf(-1), maxSamplingValue, ""},
@@ -64,6 +70,40 @@ func (o *jsonObject) prepareConstrainedSampling() error {
 		o.setField("temperature", "0")
 	}
 	return o.checkSamplingRanges(commonSamplingRanges)
+}
+
+// getSamplingValue returns the value that llama.cpp uses for a numeric field, or 0 if its default is unknown.
+func (o jsonObject) getSamplingValue(p *profile, name string) float64 {
+	if value := gjson.Parse(o.getField(name)); value.Type == gjson.Number || value.IsBool() {
+		return value.Float()
+	}
+	return gjson.Get(p.samplingDefaults, name).Float()
+}
+
+// limitDRYPenalty keeps a token that the grammar forces distinct from the masked ones, whose logit is minus infinity.
+// The penalty is dry_multiplier times a power of dry_base, and llama.cpp bounds only the power, by math.MaxFloat32.
+func (o *jsonObject) limitDRYPenalty(p *profile) {
+	multiplier := o.getSamplingValue(p, "dry_multiplier")
+	if multiplier == 0 {
+		return
+	}
+	// A positive min_p removes the masked tokens before the division by the temperature can overflow.
+	if o.getSamplingValue(p, "min_p") < minDRYMinP && (p.samplingDefaults != "" || o.getField("min_p") != "") {
+		o.setField("min_p", fmt.Sprint(minDRYMinP))
+	}
+	base := float64(float32(o.getSamplingValue(p, "dry_base")))
+	if base < 1 { // The server then uses its default.
+		base = cmp.Or(gjson.Get(p.samplingDefaults, "dry_base").Float(), defaultDRYBase)
+	}
+	if base <= 1 {
+		return
+	}
+	// The margins cover the server's rounding in 32 bits.
+	const exponentMargin, penaltyMargin = 1.000001, 0.999
+	maxExponent := math.Floor(exponentMargin * math.Log(math.MaxFloat32) / math.Log(base))
+	if limit := penaltyMargin * math.MaxFloat32 / math.Pow(base, maxExponent); multiplier > limit {
+		o.setField("dry_multiplier", fmt.Sprint(limit))
+	}
 }
 
 func (o jsonObject) checkSequenceBreakers() error {

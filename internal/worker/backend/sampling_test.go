@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/worker/core"
@@ -53,4 +54,35 @@ func TestOllamaGetsNoFatalSamplingField(t *testing.T) {
 	request, err := rewriteFields(`"temperature":1e-39,"repeat_penalty":0`)
 	require.NoError(t, err)
 	require.Contains(t, string(request.body), `"temperature":0}`)
+}
+
+func TestRepetitionPenaltyOnAForcedOutputKeepsLlamaCppLive(t *testing.T) {
+	t.Parallel()
+	expected := `"` + strings.Repeat("1", 300) + `"`
+	for arguments, cases := range map[string][]string{
+		"": {
+			`"dry_multiplier":0.8,"min_p":0`, `"dry_multiplier":2`, `"dry_multiplier":10000,"temperature":0`,
+			`"dry_multiplier":true,"dry_base":2,"min_p":-1`, `"dry_multiplier":5,"dry_base":0,"min_p":1e-50`,
+		},
+		"--dry-multiplier 1.2 --dry-base 4 --min-p 0": {`"n":1`, `"dry_base":0.5,"min_p":null`},
+	} {
+		config, _ := startLlamaServer(t, strings.Fields(arguments)...)
+		f := startFixture(t, config, 2, time.Second)
+		for _, fields := range cases {
+			result, _ := f.waitForResult(f.submitRequest(protocol.EndpointCompletions, `{"prompt":"a","max_tokens":400,`+
+				`"temperature":0.5,"top_p":1,"seed":1,"json_schema":{"const":`+expected+`},`+fields+`}`))
+			require.Contains(t, gjson.GetBytes(result.Body, "choices.0.text").Str, expected, "%s %s", arguments, fields)
+		}
+	}
+}
+
+func TestUsualDRYFieldsAreForwardedUnchanged(t *testing.T) {
+	p := &profile{samplingDefaults: `{"dry_multiplier":0,"dry_base":1.75,"min_p":0.05}`}
+	for _, body := range []string{
+		`{"min_p":0}`, `{"dry_multiplier":0.8}`, `{"dry_multiplier":1.3,"min_p":0.01}`, `{"dry_base":1,"dry_multiplier":50}`,
+	} {
+		fields, _ := parseObject([]byte(body), func(string) bool { return true })
+		fields.limitDRYPenalty(p)
+		require.Equal(t, body, string(fields.encodeObject()))
+	}
 }
