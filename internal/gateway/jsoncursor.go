@@ -11,6 +11,8 @@ import (
 type jsonCursor struct {
 	text   string
 	offset int
+	// multibyteTokens is protocol.RequestSize.MultibyteTokens of the text that countTokens has passed.
+	multibyteTokens int
 }
 
 // peek moves to the next value, key or closing bracket, and returns its first byte.

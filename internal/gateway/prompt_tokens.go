@@ -128,10 +128,11 @@ func (c *jsonCursor) countTokens(kind textKind) (tokenCount int) {
 		c.skipValue()
 		return 0
 	case first == '"':
-		tokenCount = countTextTokens(c.readString())
+		tokenCount, multibyteCount := countTextTokens(c.readString())
 		if kind == labelText && tokenCount <= maxLabelTokens {
 			return 0
 		}
+		c.multibyteTokens += multibyteCount
 		return tokenCount
 	case first == '[':
 		for c.enter(); c.nextItem(); {
@@ -141,7 +142,7 @@ func (c *jsonCursor) countTokens(kind textKind) (tokenCount int) {
 	case first == '{':
 		for c.enter(); c.nextItem(); {
 			if kind == allText {
-				tokenCount += countTextTokens(c.readString())
+				tokenCount += c.countTokens(allText) // the key
 				tokenCount += c.countTokens(allText)
 			} else {
 				key, _ := c.readKey()
@@ -156,9 +157,9 @@ func (c *jsonCursor) countTokens(kind textKind) (tokenCount int) {
 }
 
 // countTextTokens returns the larger of the words and the weighted characters over charactersPerToken. text is a
-// JSON string without its quotes.
-func countTextTokens(text string) int {
-	var weight, wordCount int
+// JSON string without its quotes. multibyteCount is what a weight of 1 for each decoded byte would add.
+func countTextTokens(text string) (tokenCount, multibyteCount int) {
+	var weight, unweightedBytes, wordCount int
 	followsSpace := true
 	for len(text) > 0 {
 		if text[0] < utf8.RuneSelf && text[0] != '\\' {
@@ -176,6 +177,7 @@ func countTextTokens(text string) int {
 			weight += cjkCharacterWeight
 		} else {
 			weight++
+			unweightedBytes += countEncodedBytes(character) - 1
 		}
 		if followsSpace && character > ' ' {
 			wordCount++
@@ -183,7 +185,16 @@ func countTextTokens(text string) int {
 		followsSpace = character <= ' '
 		text = text[length:]
 	}
-	return max(wordCount, weight/charactersPerToken)
+	tokenCount = max(wordCount, weight/charactersPerToken)
+	return tokenCount, max((weight+unweightedBytes)/charactersPerToken-tokenCount, 0)
+}
+
+// countEncodedBytes returns the UTF-8 length of a result of decodeCharacter.
+func countEncodedBytes(character rune) int {
+	if utf16.IsSurrogate(character) {
+		return utf8.UTFMax
+	}
+	return utf8.RuneLen(character)
 }
 
 // A block is 8 bytes of text in one integer.

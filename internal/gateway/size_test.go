@@ -111,6 +111,22 @@ func TestEarlierReasoningCountsForCostButNotForContractLimit(t *testing.T) {
 	}
 }
 
+func TestMultibyteTextCountsForPrefillButNotForContractLimit(t *testing.T) {
+	for text, expected := range map[string]struct{ minTokens, prefillTokens uint32 }{
+		"a": {10, 10}, `\u0061`: {10, 10}, "字": {30, 30}, `\u5b57`: {30, 30}, "für ": {60, 60},
+		"я": {10, 20}, "ก": {10, 30}, "😀": {10, 40}, `\ud83d\ude00`: {10, 40},
+	} {
+		body := `{"model":"m","messages":[{"role":"user","content":"` + strings.Repeat(text, 60) + `"}]}`
+		summary, failure := summarizeBody([]byte(body), protocol.EndpointChatCompletions)
+		require.Nil(t, failure)
+		var size protocol.RequestSize
+		require.NoError(t, codec.Decode(codec.Append(nil, &summary.size), &size))
+		require.EqualValues(t, len(body), size.BodyBytes, text)
+		require.Equal(t, expected.minTokens, size.GetMinPromptTokens(), text)
+		require.Equal(t, expected.prefillTokens, size.GetPrefillTokens(), text)
+	}
+}
+
 // countDecodedTokens states the rule of docs/tenant-api.md on a value that encoding/json has decoded.
 func countDecodedTokens(value any) int { return countDecodedText(value, contentText) }
 

@@ -83,6 +83,8 @@ type bodyFields struct {
 	promptTokens int
 	// earlierReasoningTokens are a part of promptTokens.
 	earlierReasoningTokens int
+	// multibyteTokens are not a part of promptTokens.
+	multibyteTokens int
 }
 
 // estimateParsingCost returns the cost of the structure of body, in bytes of plain text. It does not parse.
@@ -162,6 +164,7 @@ func (f *bodyFields) read(text string, promptField int) *apiError {
 		}
 		f.values[index] = text[start:cursor.offset]
 	}
+	f.multibyteTokens = cursor.multibyteTokens
 	return nil
 }
 
@@ -200,6 +203,7 @@ func (f *bodyFields) measureSize(endpoint protocol.Endpoint) (size protocol.Requ
 	}
 	size.PromptTokens = uint32(f.promptTokens)
 	size.EarlierReasoningTokens = uint32(f.earlierReasoningTokens)
+	size.MultibyteTokens = uint32(f.multibyteTokens)
 	size.MaxTokens = uint32(min(max(counts[fieldMaxTokens], counts[fieldMaxCompletionTokens])*sequences, math.MaxUint32))
 	// Embeddings take one slot. A batch that needed a whole worker could never run beside a contract's reserve.
 	if sequences > 1 && endpoint != protocol.EndpointEmbeddings {

@@ -303,3 +303,18 @@ func TestOllamaServesASchemaWithManyWideIntegers(t *testing.T) {
 			`"max_tokens":2,"response_format":{"type":"json_schema","json_schema":{"name":"x","schema":` + schema + `}}`})
 	}
 }
+
+// The test model has a token for each byte, so the prompt takes twice as long as an ASCII one that is refused.
+func TestOllamaGetsNoLongBestEffortPromptBeyondASCII(t *testing.T) {
+	c := startCluster(t, pool{
+		urls: []string{startOllama(t).url}, slots: serverSlots, capacityRPS: 100, floorRPS: 10, deadline: time.Second,
+	})
+	wordCount := ollamaPromptWords
+	for !c.sendCall(newPromptCall(bestEffort, wordCount)).isDone {
+		wordCount = wordCount * 9 / 10
+		require.Positive(t, wordCount)
+	}
+	fields := `"messages":[{"role":"user","content":"` + strings.Repeat("😀", 4*wordCount) + `"}],"max_tokens":1`
+	require.False(t, c.sendCall(call{tenant: bestEffort, path: chatPath, fields: fields}).isDone,
+		"a prompt above the allowed delay has run")
+}

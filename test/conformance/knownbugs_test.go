@@ -1,7 +1,6 @@
 package conformance_test
 
 import (
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -74,21 +73,4 @@ func TestLongConformingPromptDelaysNoOtherContract(t *testing.T) {
 			})
 		})
 	}
-}
-
-// The test model has a token for each byte, so the prompt takes twice as long as an ASCII one that is refused.
-func TestOllamaGetsNoLongBestEffortPromptBeyondASCII(t *testing.T) {
-	const reason = "a prompt above the allowed delay has run"
-	knownbug.ExpectIntermittentFailure(t, "unless the machine's load refuses the prompt", func(t *testing.T) {
-		c := startCluster(t, pool{
-			urls: []string{startOllama(t).url}, slots: serverSlots, capacityRPS: 100, floorRPS: 10, deadline: time.Second,
-		})
-		wordCount := ollamaPromptWords
-		for !c.sendCall(newPromptCall(bestEffort, wordCount)).isDone {
-			wordCount = wordCount * 9 / 10
-			require.Positive(t, wordCount)
-		}
-		fields := `"messages":[{"role":"user","content":"` + strings.Repeat("😀", 4*wordCount) + `"}],"max_tokens":1`
-		require.False(t, c.sendCall(call{tenant: bestEffort, path: chatPath, fields: fields}).isDone, reason)
-	})
 }

@@ -24,7 +24,7 @@ func (p *pool) updatePromptLimit() {
 // classifyPrompt makes a best-effort job with a longer prompt exclusive.
 func (p *pool) classifyPrompt(job *Job) {
 	job.isExclusive = p.maxSharedPromptTokens != 0 && job.Class != protocol.Assured &&
-		job.Features.Size.PromptTokens > p.maxSharedPromptTokens
+		job.Features.Size.GetPrefillTokens() > p.maxSharedPromptTokens
 	if job.isExclusive {
 		job.slotCount = int32(p.maxWorkerSlots)
 		job.length = lengthLong

@@ -50,3 +50,11 @@ func TestUncancellablePromptPinsAWorkerBeyondTheReserve(t *testing.T) {
 		assert.NotEqual(t, pinned.Worker, worker)
 	}
 }
+
+func TestMultibyteTextCountsTowardThePromptLimit(t *testing.T) {
+	for multibyteTokens, isAdmitted := range map[uint32]bool{50: true, 51: false} {
+		job := newJob(bestEffortTenant, testEpoch)
+		job.Features.Size.PromptTokens, job.Features.Size.MultibyteTokens = 25, multibyteTokens
+		assert.Equal(t, isAdmitted, newPrefillScheduler(3).Submit(testEpoch, job).Admitted, multibyteTokens)
+	}
+}

@@ -223,7 +223,7 @@ type Registration struct {
 	// CancelDelay is how long a cancelled job keeps its slot; negative if jobs cannot be cancelled.
 	CancelDelay time.Duration
 	// PrefillTokenTime, unless 0, says that the worker reads a cancelled prompt to its end, which delays all
-	// its slots. It is the time for each of RequestSize.PromptTokens.
+	// its slots. It is the time for each of RequestSize.GetPrefillTokens.
 	PrefillTokenTime time.Duration
 	// ResultRetention is how long the worker keeps an unfetched result.
 	ResultRetention time.Duration

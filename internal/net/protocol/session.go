@@ -140,6 +140,8 @@ type RequestSize struct {
 	// EarlierReasoningTokens are those of PromptTokens in reasoning before a chat's last user message.
 	// Some chat templates drop them and others keep them.
 	EarlierReasoningTokens uint32
+	// MultibyteTokens is what PromptTokens lacks if text counts by its UTF-8 bytes instead of its characters.
+	MultibyteTokens uint32
 	// MaxTokens is the larger of max_tokens and max_completion_tokens, times GetSequences; 0 if neither is given.
 	MaxTokens uint32
 	// Sequences is n or best_of, times the count of prompts. It is 0 for the usual single sequence: use GetSequences.
@@ -154,15 +156,20 @@ func (s RequestSize) GetMinPromptTokens() uint32 {
 	return s.PromptTokens - min(s.EarlierReasoningTokens, s.PromptTokens)
 }
 
-// Code implements codec.Codable. EarlierReasoningTokens and Sequences are the upper halves of two varints. So they take
-// no byte in a usual request, and the formats that predate them decode unchanged.
+// GetPrefillTokens returns the prompt's size in the unit of Registration.PrefillTokenTime, which is measured on ASCII.
+func (s RequestSize) GetPrefillTokens() uint32 { return s.PromptTokens + s.MultibyteTokens }
+
+// Code implements codec.Codable. MultibyteTokens, EarlierReasoningTokens and Sequences are the upper halves of varints.
+// So they take no byte in a usual request, and the formats that predate them decode unchanged.
 func (s *RequestSize) Code(c *codec.Coder) {
-	codec.Uint(c, &s.BodyBytes)
+	body := uint64(s.MultibyteTokens)<<32 | uint64(s.BodyBytes)
+	codec.Uint(c, &body)
 	prompt := uint64(s.EarlierReasoningTokens)<<32 | uint64(s.PromptTokens)
 	codec.Uint(c, &prompt)
 	output := uint64(s.Sequences)<<32 | uint64(s.MaxTokens)
 	codec.Uint(c, &output)
 	if c.IsDecoding() {
+		s.MultibyteTokens, s.BodyBytes = uint32(body>>32), uint32(body)
 		s.EarlierReasoningTokens, s.PromptTokens = uint32(prompt>>32), uint32(prompt)
 		s.Sequences, s.MaxTokens = uint32(output>>32), uint32(output)
 	}

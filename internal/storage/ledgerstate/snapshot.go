@@ -11,8 +11,8 @@ import (
 )
 
 // Version 1 has no retained generations, no Usage.EstimatedRequests and nothing about moves of tenants.
-// Version 3 adds the skipped decision IDs, Ticket.IsCancelRequested and RequestSize.EarlierReasoningTokens,
-// and is written only if there are any.
+// Version 3 adds the skipped decision IDs, Ticket.IsCancelRequested, RequestSize.EarlierReasoningTokens and
+// RequestSize.MultibyteTokens, and is written only if there are any.
 const firstSnapshotVersion, snapshotVersion, skippedSnapshotVersion = 1, 2, 3
 
 // Snapshot is an immutable copy of a ledger. Equal ledgers encode to equal bytes.
@@ -132,7 +132,7 @@ func (s *Snapshot) Code(c *codec.Coder) {
 	slices.SortFunc(s.tickets, func(a, b Ticket) int { return cmp.Compare(a.ID, b.ID) })
 	version := uint8(snapshotVersion)
 	if len(s.skipped) > 0 || slices.ContainsFunc(s.tickets, func(ticket Ticket) bool {
-		return ticket.IsCancelRequested || ticket.Size.EarlierReasoningTokens != 0
+		return ticket.IsCancelRequested || ticket.Size.EarlierReasoningTokens != 0 || ticket.Size.MultibyteTokens != 0
 	}) {
 		version = skippedSnapshotVersion
 	}

@@ -10,7 +10,7 @@ import (
 
 // formatVersion is the version of both the encoding and the ledger's rules. Version 1 has no omissions, and
 // versions 1 and 2 never set Outcome.Estimated, Outcome.FirstContentTime, Decision.OutsideShare or Counts.LateStreams.
-// Versions 1 to 3 never set RequestSize.EarlierReasoningTokens,
+// Versions 1 to 3 never set RequestSize.EarlierReasoningTokens, RequestSize.MultibyteTokens,
 // Counts.Uncounted, Counts.LateResponses, Shed.IsOversized or Shed.MayBeDuplicate,
 // and have no Cancel record.
 const (

@@ -20,7 +20,7 @@ func (b *Backend) getMaxBatchTime() time.Duration { return maxBatchFactor * b.co
 
 // countPromptTokens returns the size of the call's prompts after the server's truncation.
 func (b *Backend) countPromptTokens(c *call) int64 {
-	tokenCount := int64(c.job.Size.PromptTokens)
+	tokenCount := int64(c.job.Size.GetPrefillTokens())
 	if limit := b.profile.Load().contextTokens; limit > 0 {
 		return min(tokenCount, limit*int64(c.job.Size.GetSequences()))
 	}

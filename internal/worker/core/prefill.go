@@ -29,7 +29,7 @@ func (w *Worker) getLentPromptTime(job *Job) time.Duration {
 	if job.Assignment.Priority != protocol.PriorityBestEffort {
 		return 0
 	}
-	return w.PrefillTokenTime * time.Duration(job.Size.PromptTokens)
+	return w.PrefillTokenTime * time.Duration(job.Size.GetPrefillTokens())
 }
 
 // getRemainingPromptTime returns the rest of the best-effort prompt that is being read, or 0.
