@@ -152,11 +152,15 @@ func (s *server) getActivity(ctx context.Context, r *request) (any, error) {
 // addInheritedGaps replaces each shard's Silences with the gaps that it inherits from shard 0.
 func (a *Activity) addInheritedGaps() {
 	var firstShard stats.Silences
-	if index := slices.IndexFunc(a.Shards, func(shard ShardActivity) bool { return shard.ID == 0 }); index >= 0 {
-		firstShard = a.Shards[index].Silences
+	firstIndex := slices.IndexFunc(a.Shards, func(shard ShardActivity) bool { return shard.ID == 0 })
+	if firstIndex >= 0 {
+		firstShard = a.Shards[firstIndex].Silences
 	}
 	for index := range a.Shards {
 		shard := &a.Shards[index]
+		if firstIndex < 0 {
+			firstShard = shard.Silences.BuildWorstCase(a.LastWindow)
+		}
 		if shard.ID != 0 {
 			for _, gap := range shard.Silences.ListInheritedGaps(firstShard, a.FirstWindow) {
 				shard.Gaps = append(shard.Gaps, [2]protocol.Window{gap.First, gap.Last})

@@ -52,8 +52,12 @@ func lacksCounts(current *catalog.Catalog, tenant *catalog.Tenant, shardReports 
 	return slices.ContainsFunc(current.ListOwners(tenant), func(owner catalog.Owner) bool {
 		isRecent := owner.State < catalog.OwnerSealed || owner.LastWindow > current.Time.Window()-stats.MinuteWindowCount
 		report := &shardReports[owner.Shard]
+		firstShard := shardReports[0].Silences
+		if !shardReports[0].HasCounts {
+			firstShard = report.Silences.BuildWorstCase(current.Time.Window())
+		}
 		return isRecent && (!report.HasCounts || report.IsIncomplete ||
-			report.Silences.HasInheritedGap(shardReports[0].Silences, current.Time.Window()))
+			report.Silences.HasInheritedGap(firstShard, current.Time.Window()))
 	})
 }
 

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -86,4 +87,24 @@ func TestNewShardLacksTheCountsOfASilentGateway(t *testing.T) {
 	activity := Activity{FirstWindow: 200, Shards: []ShardActivity{{ID: 1, Silences: newShard}, {Silences: firstShard}}}
 	activity.addInheritedGaps()
 	assert.Equal(t, []ShardActivity{{ID: 1, Gaps: [][2]protocol.Window{{200, 297}}}, {}}, activity.Shards)
+}
+
+func TestNewShardIsIncompleteWithoutTheCountsOfShard0(t *testing.T) {
+	const now protocol.Window = 10_000
+	current, tenant := &catalog.Catalog{Time: now.Start()}, &catalog.Tenant{ID: 1, Shard: 1}
+	for firstWindow, isIncomplete := range map[protocol.Window]bool{
+		math.MaxInt64: true, now - 70: true, now - 400: true, now - 700: false,
+	} {
+		silences := stats.Silences{FirstWindow: firstWindow}
+		reports := []replicaReport{{}, {HasCounts: true, Silences: silences}}
+		assert.Equal(t, isIncomplete, lacksCounts(current, tenant, reports), firstWindow)
+
+		activity := Activity{FirstWindow: now - 59, LastWindow: now, Shards: []ShardActivity{{ID: 1, Silences: silences}}}
+		activity.addInheritedGaps()
+		var expected [][2]protocol.Window
+		if isIncomplete {
+			expected = [][2]protocol.Window{{now - 59, now}}
+		}
+		assert.Equal(t, expected, activity.Shards[0].Gaps, firstWindow)
+	}
 }

@@ -22,6 +22,13 @@ func (c *Collector) GetSilences(now protocol.Window) Silences {
 	return Silences{c.coverage.GetFirstWindow(), slices.DeleteFunc(gaps, isOld)}
 }
 
+// BuildWorstCase returns a substitute for the unavailable Silences of shard 0: the longest gap, through window last,
+// that s can inherit. A Collector deletes a silent gateway within 2*WindowCount after coverage.MaxSilentWindows.
+func (s Silences) BuildWorstCase(last protocol.Window) Silences {
+	end := min(s.FirstWindow, last) + CountingLag + coverage.MaxSilentWindows + 2*WindowCount
+	return Silences{Gaps: []coverage.Range{{Last: min(end, last)}}}
+}
+
 // ListInheritedGaps returns the parts, from window first on, of those gaps of firstShard that began before s had a
 // gateway. firstShard is that of shard 0, which every gateway knows.
 func (s Silences) ListInheritedGaps(firstShard Silences, first protocol.Window) (gaps []coverage.Range) {
