@@ -33,24 +33,23 @@ func (b *reportBuilder) completeCoverage(ctx context.Context) error {
 	addedShards := slices.DeleteFunc(slices.Clone(shards), func(shard protocol.ShardID) bool {
 		return history.getShardStartTime(shard) <= history.getShardStartTime(firstShard)
 	})
-	isAddedInScan := func(shard protocol.ShardID) bool {
-		startTime := history.getShardStartTime(shard)
-		return startTime >= b.start && startTime < b.to
-	}
-	if slices.ContainsFunc(addedShards, isAddedInScan) && !slices.Contains(shards, firstShard) {
-		b.coverage[firstShard.Group()] = coverage.NewTracker()
-		shards = append(slices.Clip(shards), firstShard)
-	}
 	for _, shard := range shards {
-		if err := b.addUnscannedGateways(ctx, shard); err != nil {
+		if err := b.completeShardCoverage(ctx, shard); err != nil {
 			return err
 		}
-		if err := b.addPrunedGateways(ctx, shard); err != nil {
-			return err
-		}
+	}
+	needsFirstShard := func(shard protocol.ShardID) bool {
+		startTime := history.getShardStartTime(shard)
+		return startTime < b.to && (startTime >= b.start || b.coverage[shard.Group()].LacksPredecessor(b.from.Window()))
 	}
 	if !slices.Contains(shards, firstShard) {
-		return nil
+		if !slices.ContainsFunc(addedShards, needsFirstShard) {
+			return nil
+		}
+		b.coverage[firstShard.Group()] = coverage.NewTracker()
+		if err := b.completeShardCoverage(ctx, firstShard); err != nil {
+			return err
+		}
 	}
 	for _, shard := range addedShards {
 		tracker := b.coverage[shard.Group()]
@@ -62,6 +61,14 @@ func (b *reportBuilder) completeCoverage(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// completeShardCoverage adds the gateways of shard's own log that the scan has not shown.
+func (b *reportBuilder) completeShardCoverage(ctx context.Context, shard protocol.ShardID) error {
+	if err := b.addUnscannedGateways(ctx, shard); err != nil {
+		return err
+	}
+	return b.addPrunedGateways(ctx, shard)
 }
 
 // getShardStartTime returns when the replicas of shard were first all created, or maxTime if they are not yet.

@@ -238,3 +238,41 @@ func TestShardAddedDuringAGatewaysSilenceMarksItsRows(t *testing.T) {
 		}
 	}
 }
+
+func TestTenantReportOfAnAddedShardMarksALongSilence(t *testing.T) {
+	const addOffset, restartOffset = 5, 420
+	for name, test := range map[string]struct {
+		successorName         string
+		isFinal, isIncomplete bool
+	}{
+		"restart after a partition": {successorName: "b", isIncomplete: true},
+		"restart after a shutdown":  {successorName: "b", isFinal: true},
+		"start of another gateway":  {successorName: "c"},
+	} {
+		history := audittest.NewHistory(1, 1, 1, 5)
+		history.Shards[0].AppendEntry(getTime(1), &record.Gateway{Incarnation: protocol.Incarnation(2).WithNameTag("b")},
+			&record.Counts{Counts: protocol.Counts{From: audittest.Start, Through: audittest.Start, Final: test.isFinal}})
+		history.AppendChange(&catalog.Change{
+			Time: getTime(addOffset), Shards: []catalog.Shard{{ID: 1}},
+			Tenants: []catalog.Tenant{{ID: 1, Name: "tenant-1", Shard: 1}},
+		})
+		history.Shards = append(history.Shards, audittest.NewHistory(1, 0, 0).Shards[0])
+		successor := &record.Gateway{Incarnation: protocol.Incarnation(3).WithNameTag(test.successorName)}
+		for _, shard := range history.Shards {
+			for window := audittest.Start + addOffset; window < audittest.Start+restartOffset+10; window++ {
+				counts := &record.Counts{Counts: protocol.Counts{From: window, Through: window}}
+				shard.AppendEntry((window + 1).Start(), gatewayRecord, counts)
+				if window >= audittest.Start+restartOffset {
+					shard.AppendEntry((window + 1).Start(), successor, counts)
+				}
+			}
+		}
+		log := openHistory(t, history)
+		for _, tenant := range []string{"", "tenant-1"} {
+			query := audit.Query{From: getTime(400).UTC(), To: getTime(401).UTC(), Tenant: tenant}
+			report, err := log.ComputeReport(t.Context(), query)
+			require.NoError(t, err)
+			require.Equal(t, test.isIncomplete, report.Contracts[0].Incomplete, "%s, tenant %q", name, tenant)
+		}
+	}
+}
