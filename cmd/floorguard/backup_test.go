@@ -322,3 +322,37 @@ func TestCopiesKeepTheIdentityFormatOfAnEarlierRelease(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, string(identity), `"format_version": 1,`)
 }
+
+func TestRestoreAfterAPruneKeepsRowsComplete(t *testing.T) {
+	t.Parallel()
+	c, guards := startRestorableDev(t, 1)
+	data, key := guards[0].DataDirectory, c.file.APIKeys["acme"]
+	for batch, found := 0, false; !found; batch++ {
+		require.Less(t, batch, 1000, "shard-0 has no snapshot after its second segment")
+		c.sendCompletions(key, fmt.Sprint("batch-", batch), 200)
+		_, found = findSegmentBeforeSnapshots(t, filepath.Join(data, "shard-0"))
+	}
+	c.archiveAndPrune(data, t.TempDir())
+	firstWindow := time.Now().Unix() + 5
+	readReport := func(collect require.TestingT, directory string) (report audit.Report) {
+		output, err := newCommand(t, "report", "--json", "--data-dir", directory,
+			"--from", fmt.Sprint(firstWindow), "--to", fmt.Sprint(firstWindow+1)).Output()
+		require.NoError(collect, err)
+		require.NoError(collect, json.Unmarshal(output, &report))
+		require.NotEmpty(collect, report.Contracts)
+		return report
+	}
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		report := readReport(collect, data)
+		require.True(collect, report.Final)
+		require.False(collect, report.Contracts[0].Incomplete)
+	}, waitTimeout, 10*pollInterval)
+
+	backup, restored := t.TempDir(), t.TempDir()
+	c.requireOffline("backup", "--data-dir", data, "--to", backup)
+	c.requireOffline("restore", "--from", backup, "--name", guards[0].Name, "--data-dir", restored)
+	for _, directory := range []string{backup, restored} {
+		assert.False(t, readReport(t, directory).Contracts[0].Incomplete)
+		assert.FileExists(t, filepath.Join(directory, "shard-0", "pruned-tickets"))
+	}
+}

@@ -201,6 +201,9 @@ func (i *groupImage) write(ctx context.Context, options wal.Options) error {
 	if err := i.log.Write(ctx, options); err != nil || options.Group == protocol.ControlGroup {
 		return err
 	}
+	if err := audit.CopyPrunedFiles(i.directory, options.Directory, i.log.GetLastIndex()); err != nil {
+		return err
+	}
 	directory := options.Directory + requestIDSuffix
 	if err := i.requestIDs.Write(directory); err != nil {
 		return err

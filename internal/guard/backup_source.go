@@ -24,6 +24,7 @@ const captureRetryInterval = 50 * time.Millisecond
 
 // groupImage is one group's log and request IDs.
 type groupImage struct {
+	directory  string // of log
 	log        *wal.Image
 	requestIDs *archive.Image // empty for the control group
 	voters     []protocol.MemberID
@@ -91,7 +92,7 @@ func captureSource(
 
 func captureGroup(directory string, group uint32) (_ *groupImage, err error) {
 	path := filepath.Join(directory, protocol.GetGroupName(group))
-	image := &groupImage{requestIDs: new(archive.Image)}
+	image := &groupImage{directory: path, requestIDs: new(archive.Image)}
 	image.log, err = wal.CaptureImage(path, func() error {
 		captured, err := archive.CaptureImage(path + requestIDSuffix)
 		if err == nil {

@@ -55,3 +55,39 @@ func TestReportAfterTwoPrunesMarksOnlyASilentGateway(t *testing.T) {
 		require.Equal(t, []bool{true, false}, []bool{isIncomplete(20), isIncomplete(400)})
 	}
 }
+
+func TestTrimmedArchiveMarksOnlyItsFirstFiveMinutes(t *testing.T) {
+	t.Parallel()
+	const start, segmentBytes = audittest.Start, 50_000
+	const firstRetained = start + 11
+	history, directory, archive := audittest.NewHistory(1, 1, 1, 5), t.TempDir(), t.TempDir()
+	for window := start + 1; window <= start+700; window++ {
+		history.Shards[0].AppendEntry(window.Start(), &record.Gateway{Incarnation: 1},
+			&record.Counts{Counts: protocol.Counts{From: window - 1, Through: window - 1}})
+		if window == firstRetained-1 || window == start+700 { // The padding ends a segment.
+			history.Shards[0].AppendEntry(window.Start(), &record.LearnerMode{Reason: string(make([]byte, segmentBytes))})
+		}
+	}
+	history.Write(t, directory, segmentBytes)
+	archiveAndPrune(t, directory, archive)
+	require.NoError(t, os.Remove(listSegmentFiles(t, archive)[0]))
+	log, err := audit.Open(t.Context(), audit.Directories{archive})
+	require.NoError(t, err)
+
+	for _, first := range []protocol.Window{start + 20, firstRetained + 301, start + 500} {
+		query := audit.Query{From: first.Start().UTC(), To: (start + 600).Start().UTC()}
+		report, err := log.ComputeReport(t.Context(), query)
+		require.NoError(t, err)
+		var expected, marked []protocol.Window
+		for window := first; window <= firstRetained+300; window++ {
+			expected = append(expected, window)
+		}
+		for _, row := range report.Contracts[0].Windows {
+			if row.Incomplete {
+				marked = append(marked, row.Window)
+			}
+		}
+		require.Equal(t, expected, marked)
+		require.Equal(t, expected != nil, report.Contracts[0].Incomplete)
+	}
+}
