@@ -1,10 +1,12 @@
 package guard
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"path/filepath"
 	"sync"
@@ -41,6 +43,8 @@ type shardHost struct {
 	// stateMutex serializes the apply goroutine and takeoverTimer, which it also protects.
 	stateMutex    sync.Mutex
 	takeoverTimer *time.Timer
+	openedAt      time.Duration // monotonic
+	hasStartTime  bool          // protected by stateMutex
 
 	archiveDirectory string
 	// nextArchiveHandover is the earliest monotonic time of a handover for a blocked archive.
@@ -74,7 +78,7 @@ func newShardHost(node *Node, id protocol.ShardID) (*shardHost, error) {
 		StandbyDelay:   shardhost.DefaultStandbyDelay,
 	}
 	host.state = shardhost.NewState(id, stateConfig, host.archive, host.logger)
-	host.state.SetStartTime(node.Now())
+	host.openedAt = node.time.getMonotonic()
 	ctx, cancel := context.WithCancel(node.ctx)
 	var scrub sync.WaitGroup
 	scrub.Go(func() { host.scrubArchive(ctx) })
@@ -99,12 +103,23 @@ func (h *shardHost) close() {
 func (h *shardHost) Apply(index uint64, data []byte) {
 	h.stateMutex.Lock()
 	defer h.stateMutex.Unlock()
+	h.updateStartTimeLocked()
 	if leadership := h.leadership.Load(); leadership != nil {
 		h.state.Apply(index, data, leadership.Leadership)
 		return
 	}
 	h.state.Apply(index, data, nil)
 	h.restartTakeoverTimerLocked()
+}
+
+// updateStartTimeLocked sets the state's start time to the cluster time of openedAt. Until the clock is
+// synchronized, every entry counts as one from before that time.
+func (h *shardHost) updateStartTimeLocked() {
+	if !h.hasStartTime {
+		startTime := h.node.time.clock.Now(h.openedAt)
+		h.hasStartTime = startTime != 0
+		h.state.SetStartTime(cmp.Or(startTime, math.MaxInt64))
+	}
 }
 
 func (h *shardHost) Lead(epoch uint64) {

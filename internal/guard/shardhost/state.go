@@ -88,7 +88,7 @@ func (s *State) setLedger(next *ledger.Ledger) {
 // GetLedger returns the committed ledger, which the caller must not change.
 func (s *State) GetLedger() *ledger.Ledger { return s.ledger }
 
-// SetStartTime sets stats.Collector.StartTime, before the first entry.
+// SetStartTime sets stats.Collector.StartTime, between two entries.
 func (s *State) SetStartTime(start protocol.Time) { s.stats.StartTime = start }
 
 // ReadStats calls read between two entries, and so delays the next. read may use only the ledger's
