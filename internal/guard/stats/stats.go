@@ -125,7 +125,7 @@ func (c *Collector) Reset(state *ledger.Ledger) {
 	c.restoredAt = state.Time
 	c.coverage = coverage.NewTracker()
 	for gateway := range state.GetGateways() {
-		c.coverage.RestoreGateway(gateway.Incarnation, gateway.LastSeen.Window(), gateway.CountedThrough)
+		c.coverage.RestoreGateway(gateway.Incarnation, gateway.LastSeen.Window(), gateway.CountedThrough, gateway.IsFinal)
 	}
 }
 

@@ -360,3 +360,20 @@ func TestNewShardInheritsOnlyAnEarlierSilence(t *testing.T) {
 	require.False(t, hasGap(earlyShard, 200), "the shard has the gateway's records")
 	require.False(t, hasGap(newShard, 400))
 }
+
+func TestSnapshotKeepsAGatewaysOrderlyShutdown(t *testing.T) {
+	for _, isFinal := range []bool{false, true} {
+		r := newReplica(t)
+		r.apply(&record.Gateway{Incarnation: protocol.Incarnation(2).WithNameTag("stopped")},
+			&record.Counts{Counts: protocol.Counts{From: start, Through: start, Final: isFinal}})
+		for range 2 {
+			r.advance(5 * time.Second)
+			var err error
+			r.state, err = ledger.Restore(r.state.Snapshot().Encode())
+			require.NoError(t, err)
+			r.counts.Reset(r.state)
+		}
+		r.advance(2 * time.Minute)
+		require.Equal(t, !isFinal, r.summarize().IsIncomplete)
+	}
+}

@@ -11,8 +11,8 @@ import (
 )
 
 // Version 1 has no retained generations, no Usage.EstimatedRequests and nothing about moves of tenants.
-// Version 3 adds the skipped decision IDs, Ticket.IsCancelRequested, RequestSize.EarlierReasoningTokens and
-// RequestSize.MultibyteTokens, and is written only if there are any.
+// Version 3 adds the skipped decision IDs, Ticket.IsCancelRequested, RequestSize.EarlierReasoningTokens,
+// RequestSize.MultibyteTokens and Gateway.IsFinal, and is written only if there are any.
 const firstSnapshotVersion, snapshotVersion, skippedSnapshotVersion = 1, 2, 3
 
 // Snapshot is an immutable copy of a ledger. Equal ledgers encode to equal bytes.
@@ -84,6 +84,13 @@ func (s *State) Snapshot() *Snapshot {
 	return snapshot
 }
 
+// ClearFinalFlags clears each Gateway.IsFinal in s, which must not yet be shared.
+func (s *Snapshot) ClearFinalFlags() {
+	for index := range s.gateways {
+		s.gateways[index].IsFinal = false
+	}
+}
+
 // Restore builds a state from an encoded Snapshot.
 func Restore(data []byte) (State, error) {
 	var snapshot Snapshot
@@ -131,7 +138,8 @@ func (s *Snapshot) Code(c *codec.Coder) {
 	s.tickets = slices.DeleteFunc(s.tickets, func(ticket Ticket) bool { return ticket.ID == 0 })
 	slices.SortFunc(s.tickets, func(a, b Ticket) int { return cmp.Compare(a.ID, b.ID) })
 	version := uint8(snapshotVersion)
-	if len(s.skipped) > 0 || slices.ContainsFunc(s.tickets, func(ticket Ticket) bool {
+	hasFinalGateway := slices.ContainsFunc(s.gateways, func(gateway Gateway) bool { return gateway.IsFinal })
+	if len(s.skipped) > 0 || hasFinalGateway || slices.ContainsFunc(s.tickets, func(ticket Ticket) bool {
 		return ticket.IsCancelRequested || ticket.Size.EarlierReasoningTokens != 0 || ticket.Size.MultibyteTokens != 0
 	}) {
 		version = skippedSnapshotVersion
@@ -151,7 +159,7 @@ func (s *Snapshot) Code(c *codec.Coder) {
 	codec.Slice(c, &s.plans)
 	codec.SliceFunc(c, &s.tickets, codeTicket)
 	codec.SliceFunc(c, &s.accounts, func(c *codec.Coder, account *Account) { codeAccount(c, account, version) })
-	codec.SliceFunc(c, &s.gateways, codeGateway)
+	codec.SliceFunc(c, &s.gateways, func(c *codec.Coder, gateway *Gateway) { codeGateway(c, gateway, version) })
 	s.closed.Code(c)
 	if version > firstSnapshotVersion {
 		codec.Slice(c, &s.retained)
@@ -210,13 +218,16 @@ func codeAccount(c *codec.Coder, account *Account, version uint8) {
 	}
 }
 
-func codeGateway(c *codec.Coder, gateway *Gateway) {
+func codeGateway(c *codec.Coder, gateway *Gateway, version uint8) {
 	codec.Fixed64(c, &gateway.Incarnation)
 	codec.Int(c, &gateway.LastSeen)
 	codec.Uint(c, &gateway.DecidedBelow)
 	codec.Uint(c, &gateway.HighestHandle)
 	codec.Int(c, &gateway.CountedThrough)
 	codec.Uint(c, &gateway.CountedParts)
+	if version >= skippedSnapshotVersion {
+		codec.Flags(c, &gateway.IsFinal)
+	}
 	codec.SliceFunc(c, &gateway.Decided, func(c *codec.Coder, decided *Decided) {
 		codec.Uint(c, &decided.Handle)
 		codec.Uint(c, &decided.ID)

@@ -198,7 +198,7 @@ func (l *Ledger) applyCounts(next *record.Counts) error {
 	}
 	l.gateway.CountedParts++
 	if !next.Partial {
-		l.gateway.CountedThrough, l.gateway.CountedParts = next.Through, 0
+		l.gateway.CountedThrough, l.gateway.CountedParts, l.gateway.IsFinal = next.Through, 0, next.Final
 	}
 	return nil
 }

@@ -210,9 +210,10 @@ func (c *Tracker) MergeGateways(gateways []Gateway, lastSeen Range) {
 	c.Merge(other)
 }
 
-// RestoreGateway takes a gateway from a snapshot of the ledger. A snapshot does not say whether it stopped in order.
-func (c *Tracker) RestoreGateway(id protocol.Incarnation, lastSeen, countedThrough protocol.Window) {
+// RestoreGateway takes a gateway from a snapshot of the ledger.
+func (c *Tracker) RestoreGateway(id protocol.Incarnation, lastSeen, countedThrough protocol.Window, isFinal bool) {
 	c.ObserveGateway(id, lastSeen)
+	c.gateways[id].final = isFinal
 	if countedThrough != 0 {
 		c.gateways[id].counted = Range{min(lastSeen, countedThrough), countedThrough}
 	}
