@@ -7,3 +7,4 @@
   Once a creation has finished by itself, a repetition is the same input as a request for another shard, which released scripts rely on. So the error of a timeout names the shard, and the manual says to check `status`.
 - **Cost:** One optional field in the status. Two concurrent commands without `--replicas` can both report the same shard, as they already could.
 - **Test:** `TestRepeatedShardAdditionFinishesThePendingShard`, on processes.
+- **Review.** An independent tester (a model) still got a second shard if the first had no leader yet. The command now refuses while the last shard has no leader (`TestRepeatedShardAdditionAwaitsTheFirstLeader`).

@@ -141,3 +141,16 @@ Shedding more did not help, and was not adopted. Next: compare the two builds' p
 
 At 800,000 requests/s on the internal protocol, on a machine where 560,000/s was exact, the leader made 546,000 decisions/s with a p99 of 4.7 s. **Two wrong guesses,** one run each:
 refusing best-effort requests while congested, as the release did, gave 544,000; fewer key lookups gave 432,000 to 462,000. The p99 stayed. The single deciding core remains the suspect.
+
+## Before 0.3.1
+
+`corvane.yaml` in full, alternately, on an otherwise idle machine of 32 vCPUs. No run missed a floor. Latency and CPU time are those of the phase `peak`.
+
+| Build | Wait for the host's CPUs, s | Verdict | Late requests | Added p50 / p99, ms | Gateway, guard and worker, µs a request |
+|---|---|---|---|---|---|
+| `1f7e783` | 102 | P7 failed for 25 contracts | 37,614 | 35 / 108 | 53, 26, 21 |
+| `c77a092` | 5 | Pass | 0 | 27 / 54 | 54, 25, 17 |
+| `1f7e783` | 2 | Pass | 0 | 22 / 42 | 51, 24, 16 |
+| `c77a092` | 10 | Pass | 0 | 25 / 48 | 54, 25, 17 |
+| `1f7e783` | 30 | Pass | 0 | 24 / 49 | 52, 24, 16 |
+| `c77a092` | 56 | P7 failed for 1 contract | 851 | 35 / 167 | 52, 23, 17 |

@@ -32,7 +32,10 @@ While a shard is still being created, the command finishes that one, unless --re
 			"the least loaded, over all zones)")
 	setStatusRun(command, time.Minute, func(ctx context.Context, client *admin.Client, status *admin.Status) error {
 		client.OnPending = newProgressPrinter(command)
-		id := chooseAddedShardID(status.Shards, *replicas)
+		id, err := chooseAddedShardID(status.Shards, *replicas)
+		if err != nil {
+			return err
+		}
 		shard, err := client.AddShard(ctx, admin.ShardPlacement{ID: id, Replicas: *replicas})
 		if err != nil && ctx.Err() != nil {
 			return fmt.Errorf("%w; shard-%d may still be created, and a repeated command then adds another", err, id)
@@ -46,11 +49,15 @@ While a shard is still being created, the command finishes that one, unless --re
 }
 
 // chooseAddedShardID returns the ID of a shard that is being created and matches replicas, or else the next unused ID.
-func chooseAddedShardID(shards []admin.ShardStatus, replicas []string) int {
+func chooseAddedShardID(shards []admin.ShardStatus, replicas []string) (int, error) {
 	for _, shard := range slices.Backward(shards) {
 		if len(shard.PendingReplicas) > 0 && (len(replicas) == 0 || slices.Equal(replicas, shard.PendingReplicas)) {
-			return shard.ID
+			return shard.ID, nil
 		}
 	}
-	return len(shards)
+	if id := len(shards) - 1; id > 0 && shards[id].Leader == "" && len(shards[id].PendingReplicas) == 0 {
+		return 0, fmt.Errorf("no shard was added: shard-%d, the last one added, has no known leader; "+
+			"'floorguard status' shows its replicas", id)
+	}
+	return len(shards), nil
 }

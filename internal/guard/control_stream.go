@@ -34,11 +34,7 @@ func (n *Node) dialNextHop(ctx context.Context, header routing.RelayedFrame) (st
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
 		defer cancel()
-		for wait.Sleep(ctx, routing.PingInterval) {
-			if n.router.IsHopReplaced(hop, header.To) {
-				return
-			}
-		}
+		waitForReplacedHop(ctx, func() bool { return n.router.IsHopReplaced(hop, header.To) })
 	}()
 	if header.From == 0 && hop == header.To {
 		stream, err = n.endpoint.DialStream(ctx, peer.member.Address, pki.RoleGuard, protocol.ControlGroup+1)
@@ -49,6 +45,19 @@ func (n *Node) dialNextHop(ctx context.Context, header routing.RelayedFrame) (st
 		context.AfterFunc(ctx, func() { _ = stream.Close() })
 	}
 	return stream, err
+}
+
+// replacedHopSampleCount consecutive samples end a stream. While a guard is paused, its peers' outdated pongs show
+// a route to it for several ping intervals.
+const replacedHopSampleCount = 20
+
+// waitForReplacedHop returns once isHopReplaced has held for replacedHopSampleCount ping intervals, or ctx has ended.
+func waitForReplacedHop(ctx context.Context, isHopReplaced func() bool) {
+	for count := 0; count < replacedHopSampleCount && wait.Sleep(ctx, routing.PingInterval); {
+		if count++; !isHopReplaced() {
+			count = 0
+		}
+	}
 }
 
 // serveRelayedStream passes a stream for this guard to its control replica, and forwards any other.
