@@ -12,6 +12,6 @@
   From its fourth rejection, a request of several sequences can start up to 1 s after its slots are free.
 - **Requests that only may be long,** because their `max_tokens` is absent or generous, now leave that room too, while another worker has a free slot and the reserved one has at most a quarter of the slots.
   On 4 simulated workers, ordinary traffic's median rose from 72.9 to 73.5 ms; a batching server may lose more. Preempting elsewhere to keep the room was also tried, and raised the p99 of the added latency from 7 to 30 ms.
-- **Still open:** The request itself is late if long conforming requests are already on every worker: they belong to its own contract, were not expected to be long in a small or full pool, or started before its floor was raised or a worker
+- **Still open:** The request itself is late if long conforming requests are already on every worker: they belong to its own contract, were not expected to be long in a small, full or unequal pool (`bug-requests-without-max-tokens-avoid-the-fastest-worker.md`), or started before its floor was raised or a worker
   was lost. No placement can prevent the last two: a started request is never moved, and those within a share may not be preempted.
 - **Test:** `TestSequencesStartBesideLongConformingJobs`, `TestSequencesThatFitNoWorkerDelayNoOtherContract`, `TestSequencesStartBesideUnexpectedlyLongConformingJobs`; expected to fail: `TestSequencesStartAfterAFloorIncrease`.

@@ -236,6 +236,22 @@ func TestNewLeaderDemotesOldJobsWithoutWaitingForAnotherDeadline(t *testing.T) {
 	}
 }
 
+func TestRestartedLeaderDemotesOldJobsWithinAnotherContractsDeadline(t *testing.T) {
+	const message = "jobs beyond the share are not demoted"
+	knownbug.ExpectFailure(t, message, func(t *testing.T) {
+		const deadline = 10 * time.Second
+		current := buildCatalogWithFloor(25)
+		current.Plans[0].Contracts[0].Deadline = deadline
+		s := New(Config{})
+		s.SetCatalog(testEpoch, current)
+		arrival := testEpoch.Add(-2*deadline - protocol.DemotionTimeout)
+		for index := range protocol.WorkerID(testSlots) {
+			s.Restore(testEpoch, newJob(assuredTenant, arrival), index+1, protocol.PriorityConforming)
+		}
+		assert.Equal(t, 5, len(tickAndTakeDemotedJobs(s, testEpoch.Add(testDeadline))), message)
+	})
+}
+
 // Three contracts start bursts of 10 s requests at once, before the leader has an estimate.
 func TestLongJobsInUncontendedSlotsDelayNoOtherContract(t *testing.T) {
 	for _, workerCount := range []int{24, 32, 40, 64} {

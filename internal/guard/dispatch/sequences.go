@@ -61,7 +61,8 @@ func (p *pool) recordShare(tenant protocol.TenantID, share float64) {
 
 // findWorker is searchTiers, except that a long-running job takes the reserved slots of layout.reservedWorker
 // only if the best other worker cannot start it in time.
-// A job that only may be long-running preempts nothing to avoid them.
+// A job that only may be long-running preempts nothing to avoid them, and takes no slower worker:
+// the slot shares assume the declared speed of the whole pool.
 func (s *workerSelector) findWorker(now protocol.Time, job *Job) (*worker, protocol.Override) {
 	w, override := s.searchTiers(now, job)
 	if w == nil || w.state != stateNormal || !w.wouldTakeReservedSlots(job) {
@@ -74,8 +75,8 @@ func (s *workerSelector) findWorker(now protocol.Time, job *Job) (*worker, proto
 		other.isTooSlowFor(job) {
 		return w, override
 	}
-	if !job.isExpectedLongRunning() &&
-		(other.sets&anyFree == 0 || other.getMissingSlots(job, anyFree) > 0 || other.hasOverdueJob()) {
+	if !job.isExpectedLongRunning() && (compareSpeeds(w, other) < 0 ||
+		other.sets&anyFree == 0 || other.getMissingSlots(job, anyFree) > 0 || other.hasOverdueJob()) {
 		return w, override
 	}
 	return other, otherOverride
