@@ -7,6 +7,6 @@
 - **Fix.** A restored shard resumes once all of the catalog's replicas wait, if they include a quorum of the best log's voters. No replica can have a leader then.
   The catalog then takes that log's voters, and the shard's leader removes the members that have left the cluster, and non-voters that no guard hosts.
 - **Cost.** The shard may resume with two voters, which `status` reports. `restore` still refuses if no majority of a shard's voters is left; the earlier backup then
-  restores with `--replace`. A shard still waits if one of its replicas was restored from backups that gave it no copy; the procedure asks for the same backups everywhere.
+  restores with `--replace`. A shard still waits if one of its replicas was restored from backups of which neither the control log nor the shard's lists it; the procedure asks for the same backups everywhere.
 - **Test.** `TestShardFromBeforeARemovalRestoresWithALaterControlLog`, `TestGuardsRestoreAShardFromBothSidesOfAMove`, `TestBackupFromDuringAnAdditionLeavesNoReplicaDown`,
   `TestRestoredGroupResumesWithoutAVoterOnlyIfAllHostsWait`.

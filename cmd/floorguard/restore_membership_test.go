@@ -117,6 +117,18 @@ func TestShardFromBeforeARemovalRestoresWithTheRemovedGuardsBackup(t *testing.T)
 // guard-1 resumes the control group, and has the shard's log from before its replica moved to guard-4.
 func TestGuardsRestoreAShardFromBothSidesOfAMove(t *testing.T) {
 	t.Parallel()
+	restoreBothSidesOfAMove(t, 2)
+}
+
+// Unless guard-4 leads the control group, the catalog keeps its replica, although its shard backup precedes the move.
+func TestMovedReplicaRestoresFromABackupBeforeItsAddition(t *testing.T) {
+	t.Parallel()
+	restoreBothSidesOfAMove(t, 1, 2, 3)
+}
+
+// restoreBothSidesOfAMove moves a replica from guard-1 to guard-4, and restores all guards. Those in lateGuardNumbers
+// get the shard's log from after the move, and the others from before it.
+func restoreBothSidesOfAMove(t *testing.T, lateGuardNumbers ...int) {
 	c, key := startDeployedCluster(t)
 	early := c.backUpSecondGuard(0)
 	c.addGuard(4)
@@ -129,8 +141,12 @@ func TestGuardsRestoreAShardFromBothSidesOfAMove(t *testing.T) {
 		replaceDirectory(t, filepath.Join(mixed, name), filepath.Join(early, name))
 	}
 	c.terminateGuards()
-	for index, source := range []string{mixed, late, mixed, mixed} {
-		c.restoreGuard(index+1, "--from", source)
+	for number := 1; number <= 4; number++ {
+		source := mixed
+		if slices.Contains(lateGuardNumbers, number) {
+			source = late
+		}
+		c.restoreGuard(number, "--from", source)
 	}
 	c.acknowledgeRestore(key)
 	c.waitForShardReplicas("guard-2", "guard-3", "guard-4")

@@ -158,7 +158,10 @@ func (s imageSet) selectHostedShards(
 		}
 	}
 	for group := range s {
-		if int(group) > len(current.Shards) || audit.IsAbandoned(current, group, self) {
+		// A control leader that restored another backup of the shard does not commit this amendment. The replica of
+		// self then runs, and the shard would never resume if it were empty.
+		isAbandoned := audit.IsAbandoned(current, group, self) && audit.IsAbandoned(s.getCatalog(), group, self)
+		if int(group) > len(current.Shards) || isAbandoned {
 			if err := s.remove(group); err != nil {
 				return err
 			}
