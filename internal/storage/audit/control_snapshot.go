@@ -16,10 +16,10 @@ import (
 // snapshot supplies that catalog across a lost range. Reports and exports need the catalog of each instant.
 
 // bridgeControlGap returns a Log for the bills of query, whose catalog continues from a snapshot after the control
-// log's gaps. It returns l if query needs no such Log, or if the gaps may hide a restore that affects its range.
+// log's gaps. It returns l if there are none, or if they may hide a restore that affects the range of query.
 func (l *Log) bridgeControlGap(ctx context.Context, query Query) (*Log, error) {
-	from, to := query.getBounds()
-	if l.checkControlGap(to) == nil || len(l.sources) != 1 {
+	from, _ := query.getBounds()
+	if l.control.followingGap == nil || len(l.sources) != 1 {
 		return l, nil
 	}
 	directories, _ := l.sources[0].(Directories)

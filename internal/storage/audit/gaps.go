@@ -40,6 +40,41 @@ func (l *Log) checkControlGap(end protocol.Time) error {
 	return fmt.Errorf("%s of the control log are lost: pass an --archive that has them%s", gap, hint)
 }
 
+// checkHiddenRestore fails if the control history ends at a gap, unless the scan's groups were never restored. A
+// restore in or after the gap can have lost entries of any earlier time, because a shard's backup can be of any age.
+func (s *scan) checkHiddenRestore() error {
+	gap := s.log.control.followingGap
+	if gap == nil {
+		return nil
+	}
+	directories, _ := s.log.sources[0].(Directories)
+	mayBeRestored := func(shard protocol.ShardID) bool { return !directories.endsInFirstEpoch(shard.Group()) }
+	if len(s.log.sources) == 1 && directories.endsInFirstEpoch(protocol.ControlGroup) &&
+		!slices.ContainsFunc(s.shards, mayBeRestored) {
+		return nil
+	}
+	return fmt.Errorf("%s of the control log are lost, and may hide a restore that affects the range: "+
+		"pass an --archive that has them", gap)
+}
+
+// endsInFirstEpoch reports whether the last entry of group is known to be of cluster epoch 0, or the log is empty.
+func (d Directories) endsInFirstEpoch(group uint32) bool {
+	paths, err := d.findGroup(group)
+	if len(paths) == 0 {
+		return err == nil && len(d) > 0
+	}
+	reader, err := wal.OpenReaderAfterGaps(paths...)
+	if err != nil {
+		return false
+	}
+	for _, segment := range slices.Backward(reader.Segments) {
+		if entries, err := segment.Read(); err != nil || len(entries) > 0 {
+			return err == nil && protocol.GetTermEpoch(entries[len(entries)-1].Term) == 0
+		}
+	}
+	return reader.Start.Index == 0
+}
+
 // selectRunBeforeGap makes the scan read the segments of shard before a lost range, and reports whether a directory
 // has such segments that cover the scan's whole range.
 func (s *scan) selectRunBeforeGap(ctx context.Context, shard protocol.ShardID) bool {

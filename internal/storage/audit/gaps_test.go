@@ -164,6 +164,45 @@ func TestSnapshotSuppliesTheBillsAfterALostControlSegment(t *testing.T) {
 	}
 }
 
+// The queried range precedes the gap. A restore at second 60 is in the gap, and one at second 70 follows it.
+func TestLostControlSegmentHidesNoRestoreFromAnEarlierPeriod(t *testing.T) {
+	const epoch = protocol.ClusterEpoch(3)
+	for _, restoreSecond := range []float64{2, 60, 70} {
+		for _, hasSnapshot := range []bool{false, true} {
+			data, current := writeSegmentPerTicket(t), audittest.NewHistory(1, 1, 1).Catalog
+			segments := [][][]byte{{codec.Append(nil, current.Snapshot())}}
+			for _, second := range []float64{2, 50, 60, 70, 100} {
+				change := &catalog.Change{Time: getTime(second)}
+				if second == restoreSecond {
+					change.Restore = catalog.Restore{
+						Epoch: epoch, LostAfter: getTime(1), ResumedAt: change.Time, Loss: catalog.LossAcknowledged,
+					}
+				}
+				segments, current = append(segments, [][]byte{codec.Append(nil, change)}), current.Apply(change)
+			}
+			var snapshot []byte
+			if hasSnapshot {
+				snapshot = codec.Append(nil, current.Snapshot())
+			}
+			require.NoError(t, os.RemoveAll(filepath.Join(data, "control")))
+			waltest.WriteLogInTerm(t, filepath.Join(data, "control"), 0, epoch.GetBase(), segments, snapshot, nil)
+			loseSegment(t, data, protocol.ControlGroup, 3)
+
+			log, query := openDirectories(t, data), audit.Query{From: getTime(15).UTC(), To: getTime(35).UTC()}
+			usage, err := log.ComputeUsage(t.Context(), query)
+			if restoreSecond == 2 && hasSnapshot {
+				require.NoError(t, err)
+				require.True(t, usage.Final)
+				require.EqualValues(t, 2, usage.Tenants[0].BilledRequests)
+			} else {
+				require.ErrorContains(t, err, "may hide a restore", "second %v, snapshot %v", restoreSecond, hasSnapshot)
+			}
+			_, err = log.ComputeReport(t.Context(), query)
+			require.ErrorContains(t, err, "may hide a restore")
+		}
+	}
+}
+
 // The directory has no snapshot, like an archive.
 func TestPeriodsAfterALostControlSegmentStayReadable(t *testing.T) {
 	knownbug.ExpectFailure(t, "of the control log are lost", func(t *testing.T) {

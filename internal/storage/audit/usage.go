@@ -79,6 +79,11 @@ func (b bills) getOrCreate(tenant protocol.TenantID, model protocol.ModelID, cla
 func (s *scan) describePeriod(ctx context.Context, query Query, openCount int64) (Period, error) {
 	// A ticket that was open at the backup gets a second outcome after the restore.
 	lostData := s.log.control.hasLossBetween(s.from-decisionLead, max(s.to+decisionDelay, s.lastOutcomeTime))
+	if !lostData {
+		if err := s.checkHiddenRestore(); err != nil {
+			return Period{}, err
+		}
+	}
 	period := Period{Final: openCount == 0 && !lostData, OpenTickets: openCount, LostData: lostData}
 	// A control log that ends early can lack a shard, or a tenant's move to one.
 	if control := s.log.control; mayContinue(control.segments) && control.lastTime <= s.to+decisionDelay {

@@ -29,14 +29,29 @@ func WriteLogWithSnapshot(
 	tail [][]byte,
 ) {
 	t.Helper()
+	WriteLogInTerm(t, directory, group, 1, sealed, snapshot, tail)
+}
+
+// WriteLogInTerm is WriteLogWithSnapshot with all entries in term.
+func WriteLogInTerm(
+	t testing.TB,
+	directory string,
+	group uint32,
+	term uint64,
+	sealed [][][]byte,
+	snapshot []byte,
+	tail [][]byte,
+) {
+	t.Helper()
 	options := wal.Options{Directory: directory, Group: group, Member: 1}
-	entries := []wal.Entry{{Index: 1, Term: 1, Kind: wal.KindEmpty}}
-	require.NoError(t, wal.Create(t.Context(), options, wal.Batch{Entries: entries, State: wal.State{Term: 1, Commit: 1}}))
+	entries := []wal.Entry{{Index: 1, Term: term, Kind: wal.KindEmpty}}
+	firstBatch := wal.Batch{Entries: entries, State: wal.State{Term: term, Commit: 1}}
+	require.NoError(t, wal.Create(t.Context(), options, firstBatch))
 	store, _, err := wal.Open(t.Context(), options)
 	require.NoError(t, err)
 	appendEntries := func(kind wal.Kind, payloads ...[]byte) {
 		for _, data := range payloads {
-			entries = append(entries, wal.Entry{Index: uint64(len(entries) + 1), Term: 1, Kind: kind, Data: data})
+			entries = append(entries, wal.Entry{Index: uint64(len(entries) + 1), Term: term, Kind: kind, Data: data})
 		}
 	}
 	var checkpoint wal.Checkpoint
@@ -47,7 +62,7 @@ func WriteLogWithSnapshot(
 		require.NoError(t, err)
 	}
 	if snapshot != nil {
-		_, err = store.WriteSnapshot(t.Context(), wal.SnapshotInfo{Checkpoint: checkpoint, Term: 1},
+		_, err = store.WriteSnapshot(t.Context(), wal.SnapshotInfo{Checkpoint: checkpoint, Term: term},
 			func(writer io.Writer) error {
 				_, err := writer.Write(snapshot)
 				return err
@@ -57,7 +72,7 @@ func WriteLogWithSnapshot(
 	appendEntries(wal.KindApplication, tail...)
 	// The last seal entry is the oldest that the hot files must hold. The second frame proves the
 	// first durable, as after a clean shutdown.
-	state := wal.State{Term: 1, Commit: uint64(len(entries))}
+	state := wal.State{Term: term, Commit: uint64(len(entries))}
 	require.NoError(t, store.Append(t.Context(), wal.Batch{Entries: entries[max(checkpoint.Index, 1)-1:], State: state}))
 	require.NoError(t, store.Append(t.Context(), wal.Batch{State: state}))
 	require.NoError(t, store.Close())
