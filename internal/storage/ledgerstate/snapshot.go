@@ -11,9 +11,9 @@ import (
 )
 
 // Version 1 has no retained generations, no Usage.EstimatedRequests and nothing about moves of tenants.
-// Version 3 adds the skipped decision IDs, Ticket.IsCancelRequested, RequestSize.EarlierReasoningTokens,
-// RequestSize.MultibyteTokens and Gateway.IsFinal, and is written only if there are any.
-const firstSnapshotVersion, snapshotVersion, skippedSnapshotVersion = 1, 2, 3
+// Version 3 adds the skipped decision IDs, Ticket.IsCancelRequested and RequestSize.EarlierReasoningTokens.
+// Version 4 adds RequestSize.MultibyteTokens and Gateway.IsFinal. Each of the two is written only if there are any.
+const firstSnapshotVersion, snapshotVersion, skippedSnapshotVersion, finalFlagSnapshotVersion = 1, 2, 3, 4
 
 // Snapshot is an immutable copy of a ledger. Equal ledgers encode to equal bytes.
 type Snapshot struct {
@@ -132,20 +132,28 @@ func (s *State) copyGateways() []Gateway {
 	return gateways
 }
 
+// selectVersion returns the earliest version from snapshotVersion on that holds the fields of s.
+func (s *Snapshot) selectVersion() uint8 {
+	if slices.ContainsFunc(s.gateways, func(gateway Gateway) bool { return gateway.IsFinal }) ||
+		slices.ContainsFunc(s.tickets, func(ticket Ticket) bool { return ticket.Size.MultibyteTokens != 0 }) {
+		return finalFlagSnapshotVersion
+	}
+	if len(s.skipped) > 0 || slices.ContainsFunc(s.tickets, func(ticket Ticket) bool {
+		return ticket.IsCancelRequested || ticket.Size.EarlierReasoningTokens != 0
+	}) {
+		return skippedSnapshotVersion
+	}
+	return snapshotVersion
+}
+
 // Code implements codec.Codable.
 func (s *Snapshot) Code(c *codec.Coder) {
 	// Indexes depend on where a replica restored from, so they are not stored.
 	s.tickets = slices.DeleteFunc(s.tickets, func(ticket Ticket) bool { return ticket.ID == 0 })
 	slices.SortFunc(s.tickets, func(a, b Ticket) int { return cmp.Compare(a.ID, b.ID) })
-	version := uint8(snapshotVersion)
-	hasFinalGateway := slices.ContainsFunc(s.gateways, func(gateway Gateway) bool { return gateway.IsFinal })
-	if len(s.skipped) > 0 || hasFinalGateway || slices.ContainsFunc(s.tickets, func(ticket Ticket) bool {
-		return ticket.IsCancelRequested || ticket.Size.EarlierReasoningTokens != 0 || ticket.Size.MultibyteTokens != 0
-	}) {
-		version = skippedSnapshotVersion
-	}
+	version := s.selectVersion()
 	codec.Uint(c, &version)
-	if version < firstSnapshotVersion || version > skippedSnapshotVersion {
+	if version < firstSnapshotVersion || version > finalFlagSnapshotVersion {
 		c.Fail()
 	}
 	codec.Int(c, &s.Time)
@@ -225,7 +233,7 @@ func codeGateway(c *codec.Coder, gateway *Gateway, version uint8) {
 	codec.Uint(c, &gateway.HighestHandle)
 	codec.Int(c, &gateway.CountedThrough)
 	codec.Uint(c, &gateway.CountedParts)
-	if version >= skippedSnapshotVersion {
+	if version >= finalFlagSnapshotVersion {
 		codec.Flags(c, &gateway.IsFinal)
 	}
 	codec.SliceFunc(c, &gateway.Decided, func(c *codec.Coder, decided *Decided) {

@@ -10,14 +10,14 @@ import (
 
 // formatVersion is the version of both the encoding and the ledger's rules. Version 1 has no omissions, and
 // versions 1 and 2 never set Outcome.Estimated, Outcome.FirstContentTime, Decision.OutsideShare or Counts.LateStreams.
-// Versions 1 to 3 never set RequestSize.EarlierReasoningTokens, RequestSize.MultibyteTokens,
+// Versions 1 to 3 never set RequestSize.EarlierReasoningTokens,
 // Counts.Uncounted, Counts.LateResponses, Shed.IsOversized or Shed.MayBeDuplicate,
-// and have no Cancel record.
+// and have no Cancel record. Versions 1 to 4 never set RequestSize.MultibyteTokens.
 const (
 	firstFormatVersion  = 1
 	lastOldRulesVersion = 2
 	freedTicketsVersion = 4
-	formatVersion       = 4
+	formatVersion       = 5
 )
 
 // Header starts each log entry. An entry decodes without any earlier state.

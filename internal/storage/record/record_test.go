@@ -114,6 +114,13 @@ func TestVersion2StaysReadable(t *testing.T) {
 	requireRecords(t, entry, newSampleRecords())
 }
 
+func TestVersion4StaysReadable(t *testing.T) {
+	entry := encodeSample() // It has no RequestSize.MultibyteTokens.
+	require.EqualValues(t, 5, entry[0])
+	entry[0] = 4
+	requireRecords(t, entry, newSampleRecords())
+}
+
 // TestOmittedFieldsRoundTrip draws each field from so few values that it often has its usual one.
 func TestOmittedFieldsRoundTrip(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
