@@ -7,10 +7,9 @@
 - **Cost:** A firewall that rejects only new connections to llama.cpp also fails its running requests.
 - **Test:** `TestStoppedLlamaServerFailsItsUnaryRequests`.
 - **Immediate replacement:** A third tester (a model) started the new server 20 ms after the signal. No two checks were refused, and 3 of 3 tickets were open after 20 s.
-  The worker now reads `media_marker` from `/props`, which each process chooses at random. 2 s after it changes, the unary requests from before the change fail, unbilled.
-  If an earlier marker returns, a proxy has several servers, and the check ends.
-- **Its cost:** One more request in each health interval. A long request that reaches the new server before the check does can fail too. A server with a fixed marker is not covered.
-- **Its tests:** `TestImmediatelyReplacedLlamaServerFailsItsUnaryRequests`, `TestOnlyRequestsOfAReplacedProcessAreFailed`.
-- **Its regression:** A fourth tester (a model) showed that HAProxy's failback failed an assured request on the healthy backup: a new marker does not prove that the old process has stopped.
-  The check now has a connection of its own, and acts only if that was dropped without notice just before the change (`TestProxySwitchBetweenLiveServersFailsNoRequest`).
-- **Open:** An HTTP proxy keeps that connection whether the old server has stopped or not, so the worker cannot tell, and waits. Expected to fail: `TestLlamaServerThatStopsBehindAProxyFailsItsUnaryRequests`.
+- **First attempt:** The worker read `media_marker` from `/props`, which each process chooses at random, and failed the earlier unary requests 2 s after it changed.
+  A fourth tester (a model) showed that HAProxy's failback then failed an assured request on the healthy backup: a new marker does not prove that the old process has stopped.
+- **Second attempt:** The check got a connection of its own, and acted only if that was dropped without notice just before the change.
+  A fifth tester (a model) showed that [a reload of nginx does the same](bug-proxy-reload-fails-healthy-request.md). The check was removed.
+- **Open:** A stopped server and one that still generates are both silent on a unary request's connection, and new connections reach only the new server. The worker cannot tell, and waits up to `request_timeout`.
+  Expected to fail: `TestImmediatelyReplacedLlamaServerFailsItsUnaryRequests`, `TestLlamaServerThatStopsBehindAProxyFailsItsUnaryRequests`.

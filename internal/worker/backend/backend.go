@@ -30,8 +30,6 @@ type Backend struct {
 	recorder       executionlog.Recorder
 	logger         *slog.Logger
 	client         client
-	// processClient has the connection of runReplacementChecks.
-	processClient client
 	// serverModelJSON and publicModelJSON are the JSON strings of the model's names, or "" without Config.Model.
 	serverModelJSON, publicModelJSON string
 	// requests counts the calls.
@@ -61,7 +59,6 @@ func New(config Config, driver Driver, loop *eventloop.Loop, registration protoc
 		recorder:       recorder,
 		logger:         logger.With("worker", registration.Name),
 		client:         newClient(&config, registration.Name, loop),
-		processClient:  newClient(&config, registration.Name, loop),
 		probeDue:       make(chan struct{}, 1),
 		calls:          map[*call]struct{}{},
 		health:         health{checkError: errStarting, probeError: errStarting, problem: errStarting},

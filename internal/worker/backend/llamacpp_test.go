@@ -15,6 +15,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 	"github.com/floorguard/floorguard/internal/testing/testsupport"
 	"github.com/floorguard/floorguard/internal/testing/tinymodel"
 )
@@ -223,13 +224,15 @@ func TestStoppedLlamaServerFailsItsUnaryRequests(t *testing.T) {
 }
 
 func TestImmediatelyReplacedLlamaServerFailsItsUnaryRequests(t *testing.T) {
-	config, process := startLlamaServer(t)
-	f := startFixture(t, config, 2, 100*time.Millisecond)
-	f.priority = protocol.PriorityConforming
-	id := f.submitRequest(protocol.EndpointChatCompletions, llamaChat+`"max_tokens":60000,"verbose":true}`)
-	require.Eventually(t, func() bool { return countBusySlots(t, f) > 0 }, time.Minute, 20*time.Millisecond)
-	require.NoError(t, process.Signal(syscall.SIGTERM))
-	startLlamaServer(t, "--port", config.URL[strings.LastIndex(config.URL, ":")+1:])
-	result, _ := f.waitForResult(id)
-	require.Equal(t, protocol.CodeWorkerError, result.Outcome.Cause)
+	knownbug.ExpectIntermittentFailure(t, "if the new server listens within two health checks", func(t *testing.T) {
+		config, process := startLlamaServer(t)
+		f := startFixture(t, config, 2, 100*time.Millisecond)
+		f.priority = protocol.PriorityConforming
+		id := f.submitRequest(protocol.EndpointChatCompletions, llamaChat+`"max_tokens":60000,"verbose":true}`)
+		require.Eventually(t, func() bool { return countBusySlots(t, f) > 0 }, time.Minute, 20*time.Millisecond)
+		require.NoError(t, process.Signal(syscall.SIGTERM))
+		startLlamaServer(t, "--port", config.URL[strings.LastIndex(config.URL, ":")+1:])
+		result, _ := f.waitForResult(id)
+		require.Equal(t, protocol.CodeWorkerError, result.Outcome.Cause)
+	})
 }

@@ -77,7 +77,6 @@ func (b *Backend) Monitor(ctx context.Context) {
 	var loops sync.WaitGroup
 	loops.Go(func() { b.runHealthChecks(ctx) })
 	loops.Go(func() { b.runProgressChecks(ctx) })
-	loops.Go(func() { b.runReplacementChecks(ctx) })
 	loops.Go(func() { b.runProbes(ctx) })
 	for sleep(ctx, min(b.config.HealthInterval, b.config.StallTimeout/4)) {
 		b.driver.Update(b.checkTimeouts)

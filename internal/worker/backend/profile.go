@@ -44,8 +44,6 @@ type profile struct {
 	progress   progressSource
 	// addsBOSToken is the result of checkBOSToken, and false on any server but llama.cpp.
 	addsBOSToken bool
-	// processID is the result of fetchProcessID, and "" on any server but llama.cpp.
-	processID string
 	// samplingDefaults is the JSON object of llama.cpp's values for the fields that a request omits, or "".
 	samplingDefaults string
 	// sharedCacheTokens is the result of detectSharedCache.
@@ -173,7 +171,7 @@ func (b *Backend) learnProfile(ctx context.Context) (*profile, error) {
 	}
 	b.learnProgressSource(ctx, p)
 	if p.usesLlamaCppServer() {
-		p.addsBOSToken, p.processID = b.checkBOSToken(ctx), b.fetchProcessID(ctx, b.client)
+		p.addsBOSToken = b.checkBOSToken(ctx)
 		properties := b.fetchProperties(ctx)
 		p.samplingDefaults = properties.Get("default_generation_settings.params").Raw
 		p.sharedCacheTokens = b.detectSharedCache(ctx, p, properties)

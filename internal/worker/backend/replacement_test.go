@@ -13,17 +13,15 @@ import (
 	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
-// replaceableServer is a mock of llama.cpp whose requests wait for release.
+// replaceableServer is a mock of llama.cpp behind a proxy. Its requests wait for release.
 type replaceableServer struct {
 	engine
-	processID, checkCount atomic.Int64
-	// isStopping makes each check lose its connection.
-	isStopping atomic.Bool
-	// closesConnection makes the next check end its connection with notice, as llama.cpp does after 100 requests.
-	closesConnection atomic.Bool
+	processID atomic.Int64
+	// isReloading makes each request for /props lose its connection.
+	isReloading atomic.Bool
 }
 
-func startReplaceableMock(t *testing.T) (*replaceableServer, Config) {
+func startReplaceableServer(t *testing.T) (*replaceableServer, *fixture) {
 	server := &replaceableServer{engine: engine{release: make(chan struct{})}}
 	config := startMock(t, func(writer http.ResponseWriter, request *http.Request) {
 		readBody(request)
@@ -32,39 +30,25 @@ func startReplaceableMock(t *testing.T) (*replaceableServer, Config) {
 	}, map[string]http.HandlerFunc{
 		"/slots": server.serveProgress,
 		"/props": func(writer http.ResponseWriter, _ *http.Request) {
-			server.checkCount.Add(1)
-			if server.isStopping.Load() {
+			if server.isReloading.Load() {
 				panic(http.ErrAbortHandler)
-			}
-			if server.closesConnection.Swap(false) {
-				writer.Header().Set("Connection", "close")
 			}
 			writeFlushed(writer, fmt.Sprintf(`{"media_marker":"%d"}`, server.processID.Load()))
 		},
 	})
-	return server, config
-}
-
-func startReplaceableServer(t *testing.T) (*replaceableServer, *fixture) {
-	server, config := startReplaceableMock(t)
-	f := startFixture(t, config, 3, 0)
-	server.waitForChecks(f)
-	return server, f
-}
-
-func (s *replaceableServer) waitForChecks(f *fixture) {
-	expectedCount := s.checkCount.Load() + 20
-	f.waitUntil("checks of the process", func() bool { return s.checkCount.Load() >= expectedCount })
+	return server, startFixture(t, config, 3, 0)
 }
 
 func TestProxySwitchBetweenLiveServersFailsNoRequest(t *testing.T) {
 	t.Parallel()
 	server, f := startReplaceableServer(t)
 	id := f.submitRequest(protocol.EndpointEmbeddings, `{"input":"a"}`)
+	checkDuration := 20 * f.backend.config.HealthInterval
+	server.isReloading.Store(true)
+	f.requireHealthyFor(checkDuration)
 	server.processID.Store(1)
-	server.waitForChecks(f)
-	f.requireHealthyFor(f.backend.config.StallTimeout)
-	server.waitForChecks(f)
+	server.isReloading.Store(false)
+	f.requireHealthyFor(f.backend.config.StallTimeout + 2*checkDuration)
 	close(server.release)
 	result, _ := f.waitForResult(id)
 	require.True(t, result.Outcome.Billed)
@@ -79,34 +63,4 @@ func TestLlamaServerThatStopsBehindAProxyFailsItsUnaryRequests(t *testing.T) {
 		server.processID.Store(1)
 		require.Eventually(t, func() bool { return !f.backend.hasCalls() }, 5*time.Second, 10*time.Millisecond, reason)
 	})
-}
-
-func TestOnlyRequestsOfAReplacedProcessAreFailed(t *testing.T) {
-	t.Parallel()
-	server, f := startReplaceableServer(t)
-	earlier := f.submitRequest(protocol.EndpointEmbeddings, `{"input":"a"}`)
-	server.isStopping.Store(true)
-	server.waitForChecks(f)
-	server.processID.Store(1)
-	server.isStopping.Store(false)
-	server.waitForChecks(f)
-	later := f.submitRequest(protocol.EndpointEmbeddings, `{"input":"a"}`)
-	result, _ := f.waitForResult(earlier)
-	require.Equal(t, protocol.CodeWorkerError, result.Outcome.Cause)
-	require.False(t, result.Outcome.Billed || result.Outcome.NeverStarted)
-
-	server.processID.Store(0) // Both processes run behind a proxy.
-	f.requireHealthyFor(f.backend.config.StallTimeout + 200*time.Millisecond)
-	close(server.release)
-	result, _ = f.waitForResult(later)
-	require.True(t, result.Outcome.Billed)
-}
-
-func TestProcessCheckReconnectsAfterAnAnnouncedClose(t *testing.T) {
-	server, config := startReplaceableMock(t)
-	b := newFixture(t, config, 1, 0).backend
-	defer b.processClient.CloseIdleConnections(0)
-	server.closesConnection.Store(true)
-	require.Equal(t, "0", b.watchProcess(t.Context()))
-	require.Greater(t, server.checkCount.Load(), int64(1))
 }

@@ -49,11 +49,9 @@ type Client struct {
 	loop              *eventloop.Loop
 	address, rootPath string
 
-	// mutex protects idle, droppedCount, and the fields that link an Exchange and its connection.
+	// mutex protects idle, and the fields that link an Exchange and its connection.
 	mutex sync.Mutex
 	idle  []*connection // oldest first
-	// droppedCount counts the connections that the server or the network has ended without notice.
-	droppedCount int
 }
 
 // Request is a POST request with a JSON body, or a GET request if Body is nil.
@@ -263,23 +261,4 @@ func (c *Client) CloseIdleConnections(minIdleTime time.Duration) {
 		closedCount++
 	}
 	c.idle = slices.Delete(c.idle, 0, closedCount)
-}
-
-// CountDroppedConnections returns how many connections the server or the network has ended without notice.
-func (c *Client) CountDroppedConnections() int {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.droppedCount
-}
-
-// CountIdleConnections returns how many open connections have no exchange.
-func (c *Client) CountIdleConnections() (count int) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, conn := range c.idle {
-		if !conn.isClosed {
-			count++
-		}
-	}
-	return count
 }

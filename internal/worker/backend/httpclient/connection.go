@@ -111,9 +111,6 @@ func (c *connection) endExchange(isReusable bool, err error) (isIdle bool) {
 		isReusable = false
 		err = net.ErrClosed
 	}
-	if err != nil && !c.isClosed && (x == nil || !x.isClosed) {
-		c.client.droppedCount++
-	}
 	isIdle = isReusable && !c.isClosed
 	if isIdle {
 		c.idleSince = time.Now()
