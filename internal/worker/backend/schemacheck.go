@@ -27,6 +27,9 @@ const (
 // unicodeProperty matches a class such as \p{L}. llama.cpp refuses one itself, if it converts the schema at all.
 var unicodeProperty = regexp.MustCompile(`(\\[pP])\{[A-Za-z][A-Za-z_=]*\}`)
 
+// zeroWidthGroup matches the start of a group that consumes no text: a lookaround, a comment or flags.
+var zeroWidthGroup = regexp.MustCompile(`^\(\?(<?[=!]|#|[-aimsuU]+\))`)
+
 // leadingInteger matches the part of a reference's segment that the converter reads as an index.
 var leadingInteger = regexp.MustCompile(`^[[:space:]]*[+-]?[0-9]+`)
 
@@ -201,6 +204,8 @@ type patternGroup struct {
 	// alternatives has the finished alternatives. prefix and last are the earlier terms of the current one, and its last.
 	alternatives, prefix, last patternTerm
 	hasTerm                    bool
+	// literal has the literal characters that end the current alternative, and literalPrefix the terms before them.
+	literal, literalPrefix patternTerm
 }
 
 func newPatternGroup(alternatives patternTerm) patternGroup {
@@ -210,6 +215,20 @@ func newPatternGroup(alternatives patternTerm) patternGroup {
 
 func (g *patternGroup) addTerm(term patternTerm) {
 	g.prefix, g.last, g.hasTerm = g.prefix.appendTerm(g.last), term, true
+}
+
+// addCharacter takes a character or a class, and the token before it.
+func (g *patternGroup) addCharacter(token, previousToken string) {
+	g.addTerm(newCharacterTerm(parseCharacterSet(token)))
+	if isLiteralToken(previousToken) {
+		g.literal = g.literal.appendTerm(g.last)
+	} else {
+		g.literalPrefix, g.literal = g.prefix, g.last
+	}
+}
+
+func isLiteralToken(token string) bool {
+	return token != "" && strings.IndexByte("|.()[{*+?", token[0]) < 0
 }
 
 func (g *patternGroup) buildTerm() patternTerm {
@@ -235,7 +254,7 @@ func (s *schemaChecker) checkPattern(pattern string) error {
 
 func scanPattern(pattern string) error {
 	groups := []patternGroup{newPatternGroup(patternTerm{})}
-	for len(pattern) > 0 {
+	for previousToken := ""; len(pattern) > 0; {
 		group := &groups[len(groups)-1]
 		length := measurePatternToken(pattern)
 		if length == 0 {
@@ -244,6 +263,9 @@ func scanPattern(pattern string) error {
 		switch token := pattern[:length]; token[0] {
 		case '(':
 			if isSkippedGroup(token) {
+				if !zeroWidthGroup.MatchString(token) {
+					return fmt.Errorf(`its group %.20q is not supported: start it with "(" alone`, token)
+				}
 				break // A quantifier after it applies to the term before it.
 			}
 			if groups = append(groups, newPatternGroup(patternTerm{})); len(groups) > maxPatternDepth {
@@ -258,6 +280,10 @@ func scanPattern(pattern string) error {
 		case '|':
 			*group = newPatternGroup(group.buildTerm())
 		case '*', '+', '?', '{':
+			if previousToken == `"` || strings.HasPrefix(previousToken, `\`) {
+				// The converter joins such a character to the literal before it, and repeats the whole.
+				group.prefix, group.last = group.literalPrefix, group.literal
+			}
 			isUnbounded := token == "*" || token == "+" || strings.HasSuffix(strings.TrimRight(token, " }"), ",")
 			if !group.hasTerm || isUnbounded && group.last.matchesEmptyText {
 				return fmt.Errorf("its %.20q repeats nothing, or a term that can be empty", token)
@@ -271,9 +297,9 @@ func scanPattern(pattern string) error {
 			if !canMatchCharacter(token) {
 				return fmt.Errorf("its %.20q matches no character that a model can generate", token)
 			}
-			group.addTerm(newCharacterTerm(parseCharacterSet(token)))
+			group.addCharacter(token, previousToken)
 		}
-		pattern = pattern[length:]
+		previousToken, pattern = pattern[:length], pattern[length:]
 	}
 	// The converter closes the groups that are still open.
 	for ; len(groups) > 1; groups = groups[:len(groups)-1] {

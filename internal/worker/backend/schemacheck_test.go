@@ -52,3 +52,26 @@ func TestInstanceInASchemaIsCheckedOnlyIfItIsReferenced(t *testing.T) {
 		`{"$defs":{"default":` + fatal + `},"items":{"$ref":"#/$defs/default"}}`,
 	})
 }
+
+func TestPatternWhoseTextLlamaCppOmitsIsRefused(t *testing.T) {
+	t.Parallel()
+	checkLlamaServerSchemas(t, []string{
+		`{"pattern":"^([0-9])\\.([0-9])$"}`, `{"pattern":"^(?s-i)a(?<!b)(?<=a)(?#comment)c$"}`,
+	}, []string{
+		`{"pattern":"^(?P<major>[0-9])\\.(?P<minor>[0-9])$"}`, `{"pattern":"^a(?<name>b)$"}`, `{"pattern":"^a(?i:b)$"}`,
+		`{"pattern":"^a(?>b)$"}`, `{"pattern":"^(a)(?1)$"}`,
+	})
+}
+
+func TestQuantifierAfterAnEscapeRepeatsTheWholeLiteral(t *testing.T) {
+	t.Parallel()
+	for _, pattern := range []string{
+		`((((a\.?){40}){40}){40}){40}b`, `(a\.?){1000}b`, `(a"?){500}b`, `(a\.bc\n{0,1}){1000}b`, `(é\.?){1000}b`,
+	} {
+		require.ErrorContains(t, scanPattern(pattern), "too many ways", pattern)
+	}
+	checkLlamaServerSchemas(t, []string{
+		`{"pattern":"^(a[.]?){500}b$"}`, `{"pattern":"^([a-z]\\.?){500}b$"}`, `{"pattern":"^((a)\\.?){500}b$"}`,
+		`{"pattern":"^(\\.a?){500}b$"}`, `{"pattern":"^\\+?([a-z]+\\.?)+$"}`, `{"pattern":"^(Mr\\.? )+$"}`,
+	}, []string{`{"pattern":"^(a\\.?)*$"}`})
+}
