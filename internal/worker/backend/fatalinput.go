@@ -26,8 +26,10 @@ func (o *jsonObject) checkFatalInputs(p *profile, endpoint protocol.Endpoint) er
 	checker := schemaChecker{isLlamaCpp: true}
 	checker.checkNestedSchemas(gjson.Parse(o.getField("response_format")), 1)
 	checker.checkSchema(gjson.Parse(o.getField("json_schema")))
-	for _, tool := range gjson.Parse(o.getField("tools")).ForEach {
-		checker.checkNestedSchemas(tool, 1)
+	if o.hasConstrainedOutput() { // Otherwise the tools are only text in the prompt.
+		for _, tool := range gjson.Parse(o.getField("tools")).ForEach {
+			checker.checkNestedSchemas(tool, 1)
+		}
 	}
 	return checker.err
 }
@@ -43,6 +45,13 @@ func getLastMember(object gjson.Result, name string) (member gjson.Result) {
 }
 
 func (o jsonObject) hasGrammar() bool { return o.hasValue("grammar") && o.getField("grammar") != `""` }
+
+// hasConstrainedOutput reports whether llama.cpp may build a grammar for the request.
+func (o jsonObject) hasConstrainedOutput() bool {
+	formatType := getLastMember(gjson.Parse(o.getField("response_format")), "type").Str
+	mayCallTool := o.hasValue("tools") && gjson.Parse(o.getField("tool_choice")).Str != "none"
+	return formatType != "" && formatType != "text" || mayCallTool || o.hasGrammar() || o.hasValue("json_schema")
+}
 
 // checkBOSToken reports whether llama.cpp gives an empty text a token, as it does for a model with a BOS token.
 func (b *Backend) checkBOSToken(ctx context.Context) bool {
@@ -69,15 +78,15 @@ func (o *jsonObject) checkLlamaCppInputs(p *profile, endpoint protocol.Endpoint)
 		return err
 	}
 	// A grammar that has ended allows only the EOS token, and the server aborts if it has to choose another.
-	hasFormat := o.hasValue("response_format") &&
-		getLastMember(gjson.Parse(o.getField("response_format")), "type").Str != "text"
-	mayCallTool := o.hasValue("tools") && gjson.Parse(o.getField("tool_choice")).Str != "none"
-	if !hasFormat && !mayCallTool && !o.hasGrammar() && !o.hasValue("json_schema") {
+	if !o.hasConstrainedOutput() {
 		return nil
 	}
 	if o.hasValue("ignore_eos") || hasInfiniteBias(gjson.Parse(o.getField("logit_bias"))) {
 		return errors.New(`"ignore_eos", or a "logit_bias" that is not a number from -10000 to 10000, ` +
 			`cannot be combined with "response_format", "grammar", "json_schema" or "tools"`)
+	}
+	if o.getField("repeat_last_n") == "0" {
+		o.setField("repeat_penalty", "1") // It applies to no token, so any value is valid.
 	}
 	if err := o.checkSamplingRanges(llamaCppSamplingRanges); err != nil {
 		return err

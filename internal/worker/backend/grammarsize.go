@@ -159,7 +159,7 @@ func (g grammarChecker) checkUnion(keyword string, elements []any, nameBytes int
 	return nil
 }
 
-// checkOpenIntegerRange refuses a range with one bound that only integers of 16 or more digits satisfy. Its grammar has
+// checkOpenIntegerRange refuses a range with one bound that only integers beyond 10^15 satisfy. Its grammar can have
 // a repetition such as {16,15}, on which the parser loops. The converter reads the limit of an int64 as no bound.
 func checkOpenIntegerRange(schema map[string]any) error {
 	const maxBound = 1e15
@@ -168,8 +168,8 @@ func checkOpenIntegerRange(schema map[string]any) error {
 	if upper >= math.MaxInt64 && upper < math.MaxUint64 {
 		upper = math.MinInt64 // It overflows.
 	}
-	if lower >= maxBound && (!hasUpper || math.Abs(upper) >= math.MaxInt64) ||
-		upper <= -maxBound && (!hasLower || math.Abs(lower) >= math.MaxInt64) {
+	if lower > maxBound && (!hasUpper || math.Abs(upper) >= math.MaxInt64) ||
+		upper < -maxBound && (!hasLower || math.Abs(lower) >= math.MaxInt64) {
 		return errors.New(`the schema's integer with a bound of 16 or more digits needs both "minimum" and "maximum", ` +
 			"each of less than 2^63 in magnitude")
 	}

@@ -174,3 +174,11 @@ func TestConformingOutputFailsNoOtherRequestInAUnifiedCache(t *testing.T) {
 		require.True(t, result.Outcome.Billed, "%s", result.Body)
 	})
 }
+
+func TestLlamaCppGetsAPatternForOneHundredWords(t *testing.T) {
+	const reason = "a pattern that the server can serve is refused"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		checker := schemaChecker{isLlamaCpp: true}
+		require.NoError(t, checker.checkPattern(`^([a-z]{1,30} ?){1,100}$`), reason)
+	})
+}

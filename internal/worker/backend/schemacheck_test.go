@@ -75,3 +75,30 @@ func TestQuantifierAfterAnEscapeRepeatsTheWholeLiteral(t *testing.T) {
 		`{"pattern":"^(\\.a?){500}b$"}`, `{"pattern":"^\\+?([a-z]+\\.?)+$"}`, `{"pattern":"^(Mr\\.? )+$"}`,
 	}, []string{`{"pattern":"^(a\\.?)*$"}`})
 }
+
+func TestLlamaCppGetsHarmlessInputsThatResembleFatalOnes(t *testing.T) {
+	t.Parallel()
+	config, _ := startLlamaServer(t)
+	f := startFixture(t, config, 2, time.Second)
+	const tools = `"tools":[{"type":"function","function":{"name":"f","parameters":{"properties":{"b":{"pattern":"^*$"},` +
+		`"a":{"type":"integer","minimum":-9223372036854775808,"maximum":9223372036854775807}}}}}]`
+	for _, fields := range []string{
+		tools + `,"tool_choice":"none"`, `"response_format":{},"repeat_penalty":0,"typical_p":-1`,
+		`"response_format":{"type":"json_object"},"repeat_penalty":0,"repeat_last_n":0`,
+	} {
+		result, _ := f.runChat(llamaChat + `"max_tokens":1,` + fields + `}`)
+		assert.True(t, result.Outcome.Billed, "%s: %s", fields, result.Body)
+	}
+	for _, fields := range []string{tools, tools + `,"tool_choice":"none","response_format":{"type":"json_object"}`} {
+		result, _ := f.runChat(llamaChat + `"max_tokens":1,` + fields + `}`)
+		assert.Contains(t, string(result.Body), "the schema's", fields)
+	}
+}
+
+func TestIntegerWithOneBoundOfTenToTheFifteenthIsServed(t *testing.T) {
+	t.Parallel()
+	checkLlamaServerSchemas(t, []string{
+		`{"type":"integer","minimum":1000000000000000}`, `{"type":"integer","exclusiveMinimum":1000000000000000}`,
+		`{"type":"integer","maximum":-1000000000000000}`, `{"type":"integer","exclusiveMaximum":-1000000000000000}`,
+	}, []string{`{"type":"integer","minimum":1200000000000000}`})
+}
