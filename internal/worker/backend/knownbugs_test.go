@@ -182,3 +182,17 @@ func TestLlamaCppGetsAPatternForOneHundredWords(t *testing.T) {
 		require.NoError(t, checker.checkPattern(`^([a-z]{1,30} ?){1,100}$`), reason)
 	})
 }
+
+func TestOutputOfLlamaCppMatchesAPatternWithAQuantifiedEscape(t *testing.T) {
+	t.Parallel()
+	const reason = "the output lacks the literal before the escape"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		config, _ := startLlamaServer(t)
+		f := startFixture(t, config, 2, time.Second)
+		// Token 37 is the quotation mark.
+		const body = `{"prompt":"a","max_tokens":8,"logit_bias":{"37":100},"json_schema":{"pattern":"^xyz\\.?$"}}`
+		result, _ := f.waitForResult(f.submitRequest(protocol.EndpointCompletions, body))
+		require.True(t, result.Outcome.Billed)
+		require.Contains(t, string(result.Body), `\"xyz`, reason)
+	})
+}
