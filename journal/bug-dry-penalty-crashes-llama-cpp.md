@@ -8,3 +8,4 @@
   It takes the server's defaults for these fields from `/props`. A `dry_base` above 10,000 is refused.
 - **Cost.** With the default base, a multiplier above 1.35 acts as 1.35 in such a request; for other bases the limit is between about 1 and the base. A server whose `--samplers` has no `min_p` before `temperature` is not protected.
 - **Test.** `TestRepetitionPenaltyOnAForcedOutputKeepsLlamaCppLive`, `TestUsualDRYFieldsAreForwardedUnchanged`.
+- **Related.** Another independent tester (a model) crashed the server with `dry_base: 1e39` and an ordinary schema. The range of that field refuses it: `TestLlamaServerSurvivesSamplingFieldsBesideASchema`.

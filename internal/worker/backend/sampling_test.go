@@ -27,6 +27,7 @@ func TestLlamaServerSurvivesSamplingFieldsBesideASchema(t *testing.T) {
 		`"frequency_penalty":3e38`, `"presence_penalty":-1e39`, `"temperature":1e39`, `"typical_p":-1`,
 		`"dry_multiplier":-1e39`, `"dry_multiplier":5,"dry_allowed_length":-10000`, `"xtc_probability":1,"xtc_threshold":0`,
 		`"dynatemp_range":1e39`, `"dynatemp_range":1,"dynatemp_exponent":-1`,
+		`"dry_multiplier":1,"dry_allowed_length":0,"dry_base":1e39`,
 		`"dry_sequence_breakers":[` + strings.Repeat(`"a",`, 128) + `"a"]`,
 	} {
 		require.EqualValues(t, 400, runFields(fields).Outcome.BackendStatus, fields)
