@@ -43,8 +43,6 @@ type Backend struct {
 	calls map[*call]struct{} // the open requests
 	// stopsOnHalfClose says that the server ends a request whose client has ended its sending side.
 	stopsOnHalfClose bool
-	// decodeStep counts the steps of a server with a shared cache that streams have shown. Each adds a token to all slots.
-	decodeStep int64
 	health
 }
 

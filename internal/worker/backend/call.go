@@ -50,14 +50,6 @@ type call struct {
 	// contentEventCount counts the events with generated content, and lastContent is the time of the latest.
 	contentEventCount uint32
 	lastContent       protocol.Time
-	// A call with usesCache has had cachedPromptTokens in the shared cache from cachedSince on, and adds generatedTokens.
-	waitsForCache, usesCache            bool
-	cachedPromptTokens, generatedTokens int64
-	cachedSince                         protocol.Time
-	// firstStep is Backend.decodeStep at a stream's first token, or at a unary call's cachedSince.
-	firstStep int64
-	// isPromptCounted is false while cachedPromptTokens is only an upper bound. isCountRequested precedes it.
-	isPromptCounted, isCountRequested bool
 }
 
 // getRequest returns an empty request while a large one is being rewritten.
@@ -108,18 +100,12 @@ func (b *Backend) sendCall(c *call, body []byte) {
 		return
 	}
 	c.relay = relay{backend: b, call: c, request: &c.request, counter: newTokenCounter(&c.request)}
-	if !c.request.needsPromptLengthCheck(c.job) && !c.needsSharedCache() {
+	if !c.request.needsPromptLengthCheck(c.job) {
 		c.relay.sendRequest()
 		return
 	}
 	go func() {
-		var err error
-		if c.needsSharedCache() {
-			err = b.waitForCache(c)
-		} else {
-			_, err = b.checkPromptLengths(c)
-		}
-		if err != nil {
+		if err := b.checkPromptLengths(c); err != nil {
 			b.endCall(c, b.describeFailure(c, err))
 		} else {
 			c.relay.sendRequest()

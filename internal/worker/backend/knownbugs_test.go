@@ -113,6 +113,22 @@ func TestCachedPromptDoesNotHoldAClosedSlot(t *testing.T) {
 	})
 }
 
+func TestLongPromptFailsNoOtherRequestInAUnifiedCache(t *testing.T) {
+	t.Parallel()
+	const reason = "a best-effort prompt has failed a conforming request"
+	knownbug.ExpectIntermittentFailure(t, "if the prompt arrives before the stream's end", func(t *testing.T) {
+		config, _ := startLlamaServer(t, "--kv-unified", "--ctx-size", "2048")
+		f := startFixture(t, config, 2, time.Second)
+		f.priority = protocol.PriorityConforming
+		id := f.submitRequest(protocol.EndpointCompletions, `{"prompt":"a","max_tokens":2000,"stream":true}`)
+		f.waitUntil("20 tokens", func() bool { return strings.Count(f.replies.Streams[id], "data: ") > 20 })
+		f.priority = protocol.PriorityBestEffort
+		f.submitRequest(protocol.EndpointCompletions, `{"max_tokens":1,"prompt":"`+strings.Repeat("b", 2030)+`"}`)
+		result, _ := f.waitForResult(id)
+		require.True(t, result.Outcome.Billed, "%s: %s", reason, result.Body)
+	})
+}
+
 func TestPromptOfAnotherWorkerOnTheSameOllamaIsNoHang(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "Condition satisfied", func(t *testing.T) {
@@ -161,17 +177,6 @@ func TestPreemptibleUnaryChatWithToolsKeepsItsLogprobs(t *testing.T) {
 		result, _ := f.runChat(body)
 		require.True(t, result.Outcome.Billed)
 		require.EqualValues(t, 3, gjson.GetBytes(result.Body, countPath).Int(), reason)
-	})
-}
-
-func TestConformingOutputFailsNoOtherRequestInAUnifiedCache(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectIntermittentFailure(t, "if the streams overlap for long enough", func(t *testing.T) {
-		f := startUnifiedCacheFixture(t)
-		first := f.startLongStream(protocol.PriorityConforming, 1, 1000)
-		f.startLongStream(protocol.PriorityConforming, 1300, 700)
-		result, _ := f.waitForResult(first)
-		require.True(t, result.Outcome.Billed, "%s", result.Body)
 	})
 }
 

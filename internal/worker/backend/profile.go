@@ -46,8 +46,6 @@ type profile struct {
 	addsBOSToken bool
 	// samplingDefaults is the JSON object of llama.cpp's values for the fields that a request omits, or "".
 	samplingDefaults string
-	// sharedCacheTokens is the result of detectSharedCache.
-	sharedCacheTokens int64
 	// contextTokens is the context length of a server that truncates prompts, or 0.
 	contextTokens int64
 	// probeTime is the latency of a probe, and so more than the time of a token. It is 0 before the first.
@@ -172,9 +170,7 @@ func (b *Backend) learnProfile(ctx context.Context) (*profile, error) {
 	b.learnProgressSource(ctx, p)
 	if p.usesLlamaCppServer() {
 		p.addsBOSToken = b.checkBOSToken(ctx)
-		properties := b.fetchProperties(ctx)
-		p.samplingDefaults = properties.Get("default_generation_settings.params").Raw
-		p.sharedCacheTokens = b.detectSharedCache(ctx, p, properties)
+		p.samplingDefaults = b.fetchGenerationSettings(ctx).Get("params").Raw
 	}
 	if !p.usesLlamaCppServer() && p.progress != progressOllama { // Those two ignore the field.
 		_, err = b.sendProbe(ctx, b.buildProbe(p, 1, probeFields{cacheSaltField: "probe"}))
@@ -186,10 +182,10 @@ func (b *Backend) learnProfile(ctx context.Context) (*profile, error) {
 	return p, nil
 }
 
-// fetchProperties returns llama.cpp's /props, or an empty result.
-func (b *Backend) fetchProperties(ctx context.Context) gjson.Result {
+// fetchGenerationSettings returns llama.cpp's default_generation_settings, or an empty result.
+func (b *Backend) fetchGenerationSettings(ctx context.Context) gjson.Result {
 	result, _ := b.client.fetchReply(ctx, message{path: b.getPropertiesPath()}, b.config.ProbeTimeout)
-	return gjson.ParseBytes(result.body)
+	return gjson.GetBytes(result.body, "default_generation_settings")
 }
 
 func (b *Backend) getPropertiesPath() string {

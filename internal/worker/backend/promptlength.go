@@ -32,51 +32,44 @@ func (r *rewrittenRequest) needsPromptLengthCheck(job *core.Job) bool {
 
 // checkPromptLengths blocks, and returns the server's own error for a prompt that does not fit the context of a slot.
 // It passes a request for which the server gives no context length, prompt or tokens.
-// With a shared cache, promptTokens is the size of the prompts that run at once.
-func (b *Backend) checkPromptLengths(c *call) (promptTokens int64, err error) {
+func (b *Backend) checkPromptLengths(c *call) error {
 	properties, err := b.fetchForCall(c, b.getPropertiesPath(), nil)
 	contextTokens := int(gjson.GetBytes(properties, "default_generation_settings.n_ctx").Int())
 	if err != nil || contextTokens <= 0 {
-		return 0, err
+		return err
 	}
-	needsCount := c.request.profile.sharedCacheTokens > 0
 	body := c.request.body
 	if c.job.Endpoint == protocol.EndpointChatCompletions {
 		if body, err = b.fetchForCall(c, "/apply-template", body); err != nil {
-			return 0, err
+			return err
 		}
 	}
 	model, _ := encodeJSON(b.getServerModel()) // A string always encodes.
 	prompts := listPrompts(gjson.Get(aliasString(body), "prompt"))
 	if c.job.Stream && len(prompts) > 1 {
 		if err := b.checkPromptList(c, prompts); err != nil {
-			return 0, err
+			return err
 		}
 	}
 	for _, prompt := range prompts {
 		if prompt[0] == '{' {
 			prompt = getLastMember(gjson.Parse(prompt), "prompt_string").Raw
 		}
-		if prompt == "" || !needsCount && len(prompt)*maxTokensPerByte+maxSpecialTokens < contextTokens {
+		if prompt == "" || len(prompt)*maxTokensPerByte+maxSpecialTokens < contextTokens {
 			continue
 		}
 		tokens, err := b.fetchForCall(c, "/tokenize",
 			fmt.Appendf(nil, `{"model":%s,"add_special":true,"parse_special":true,"content":%s}`, model, prompt))
 		if err != nil {
-			return 0, err
+			return err
 		}
-		tokenCount := bytes.Count(tokens, []byte{','}) + 1
-		promptTokens += int64(tokenCount)
-		if tokenCount >= contextTokens {
+		if tokenCount := bytes.Count(tokens, []byte{','}) + 1; tokenCount >= contextTokens {
 			const format = `{"type":"exceed_context_size_error",` +
 				`"message":"request (%d tokens) exceeds the available context size (%d tokens), try increasing it"}`
-			return 0, &serverError{status: http.StatusBadRequest, body: fmt.Appendf(nil, format, tokenCount, contextTokens)}
+			return &serverError{status: http.StatusBadRequest, body: fmt.Appendf(nil, format, tokenCount, contextTokens)}
 		}
 	}
-	if len(prompts) > c.job.SlotCount {
-		promptTokens = promptTokens * int64(c.job.SlotCount) / int64(len(prompts))
-	}
-	return promptTokens, nil
+	return nil
 }
 
 // checkPromptList blocks, and fails if the server would refuse a prompt for another reason than its length.

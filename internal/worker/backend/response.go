@@ -296,8 +296,5 @@ func (r *relay) emitEvent(event []byte, hasContent bool) {
 		default:
 			host.EmitMetadata(now, c.job, event)
 		}
-		if c.usesCache && hasContent {
-			r.backend.recordCacheGrowth(now, host, c, r.counter.completion)
-		}
 	})
 }

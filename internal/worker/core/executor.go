@@ -10,13 +10,6 @@ func (h *Host) CompleteAndReserveSlot(now protocol.Time, job *Job, completion Co
 	h.Complete(now, job, completion)
 }
 
-// PreemptJob preempts a running job that holds a resource of the executor, unless the worker cannot cancel.
-func (h *Host) PreemptJob(now protocol.Time, job *Job) {
-	if job.Worker.CancelDelay >= 0 {
-		h.cancelJob(now, job, protocol.CodePreempted)
-	}
-}
-
 // sharedWaitDivisor sets the part of its MaxWait for which a conforming job may wait beside another's prompt.
 // The rest is for the batches that a server still runs after the cancellation.
 const sharedWaitDivisor = 8
