@@ -15,3 +15,14 @@ func TestUnreadableResultFileIsKept(t *testing.T) {
 	require.ErrorContains(t, a.loadResults(), "--data-dir")
 	require.DirExists(t, path)
 }
+
+func TestUnreadableLegacyResultFileIsKept(t *testing.T) {
+	a := loadAgent(t, t.TempDir(), "cluster", "w")
+	result := newSavedResult("new")
+	a.host.RestoreResult(&result)
+	require.NoError(t, a.saveResults())
+	require.NoError(t, os.Mkdir(a.files.legacy, 0o700))
+	require.ErrorContains(t, a.loadResults(), "--data-dir")
+	require.DirExists(t, a.files.legacy)
+	require.FileExists(t, a.files.unfetched)
+}

@@ -17,6 +17,8 @@ const (
 	// shutdownIdleTime covers assignments that were committed before the withdrawal
 	// but not yet dispatched, and results that are still in a socket buffer.
 	shutdownIdleTime = 500 * time.Millisecond
+	// commitTimeout is the time after a completion in which the leader asks for it, if its gateway cannot report it.
+	commitTimeout = protocol.SessionTimeout + 1500*time.Millisecond
 	// fullStopTimeout is the time for which Leases must show no gateway. It restarts after a gap of maxLeasesGap,
 	// because gateways need time to connect to guards that were away.
 	fullStopTimeout = 2 * time.Second
@@ -34,7 +36,7 @@ func (a *agent) shutDown(ctx context.Context) {
 	isSaved := false
 	if a.config.DataDirectory != "" {
 		a.waitForGateways(ctx, func(now protocol.Time, host *core.Host) bool {
-			return isOverdue() || a.isDrainedLocked(host) || !host.HasActiveReader(now)
+			return isOverdue() || a.isDrainedLocked(host) || !host.HasActiveReader(now) && !isCommitPending(now, host)
 		})
 		err := a.saveResults()
 		isSaved = err == nil
@@ -60,6 +62,13 @@ func (a *agent) shutDown(ctx context.Context) {
 			logger.Error("cannot remove the saved results", "error", err)
 		}
 	}
+}
+
+// isCommitPending reports whether a recent completion may be uncommitted, so that an exit would fail its ticket.
+// A gateway marks a result as fetched only after the commit.
+func isCommitPending(now protocol.Time, host *core.Host) bool {
+	completedAt := host.GetLastCompletionTime()
+	return completedAt != 0 && now.Sub(completedAt) < commitTimeout && host.HasUnfetchedResult()
 }
 
 func (a *agent) recordLeasesLocked(hasGateway bool) {

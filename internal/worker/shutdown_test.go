@@ -16,6 +16,10 @@ import (
 // startDrainedWorker returns a worker that has one unfetched result, and no connection to a gateway.
 func startDrainedWorker(t *testing.T, guards *fakeGuards) (resultPath string, terminate func(), exited chan error) {
 	guards.updateState(func() { guards.isDrained = true })
+	return startWorkerWithResult(t, guards)
+}
+
+func startWorkerWithResult(t *testing.T, guards *fakeGuards) (resultPath string, terminate func(), exited chan error) {
 	config := newTestConfig(guards.addresses, guards.authority.Issue(pki.RoleWorker, "w"))
 	config.DataDirectory = t.TempDir()
 	ctx, terminate := context.WithCancel(t.Context())
@@ -65,4 +69,14 @@ func TestDrainedWorkerWaitsThroughAnOutageDuringAScaleDown(t *testing.T) {
 			require.Error(t, <-exited)
 		})
 	}
+}
+
+func TestStoppingWorkerOutlastsTheSessionOfACompletion(t *testing.T) {
+	t.Parallel()
+	guards, start := startFakeGuards(t, 1), time.Now()
+	resultPath, terminate, exited := startWorkerWithResult(t, guards)
+	terminate()
+	require.NoError(t, <-exited)
+	require.Greater(t, time.Since(start), 2*protocol.SessionTimeout)
+	require.FileExists(t, resultPath)
 }

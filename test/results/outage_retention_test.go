@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/guard/admin"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 func TestRetentionExcludesOutages(t *testing.T) {
@@ -31,4 +34,33 @@ func TestRetentionExcludesOutages(t *testing.T) {
 			}, waitTimeout, 20*time.Millisecond)
 		})
 	}
+}
+
+func TestRetentionOfAStoppingWorkerExcludesAGatewayOutage(t *testing.T) {
+	const reason = "the billed result is lost"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		const retention = 8 * time.Second
+		c := startCluster(t, 1, 5, "--result-retention", retention.String())
+		c.submitAsync(newEmbeddings(assured, "async", 1))
+		client, err := admin.NewClientFromFile(c.GetFile())
+		require.NoError(t, err)
+		defer client.Close()
+		require.NoError(t, client.SetWorkerDrained(t.Context(), worker, true, true))
+		require.NoError(t, c.SignalNode(worker, syscall.SIGTERM))
+		time.Sleep(retention / 2) // Gateways that stop before the worker waits for its clients make a full stop.
+		require.NoError(t, c.StopNode(first, waitTimeout))
+		require.NoError(t, c.StopNode(second, waitTimeout))
+		time.Sleep(retention)
+		if !c.IsNodeRunning(worker) {
+			require.NoError(t, c.RestartNode(worker))
+		}
+		require.NoError(t, c.RestartNode(second))
+		isDelivered := false
+		require.Eventually(t, func() bool {
+			lookup := c.send(newLookup(second, assured, "async"), nil)
+			isDelivered = lookup.get("response").Exists()
+			return isDelivered || lookup.get("response_error.code").Str == "result_expired"
+		}, waitTimeout, 20*time.Millisecond)
+		require.True(t, isDelivered, reason)
+	})
 }

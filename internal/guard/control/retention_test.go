@@ -8,6 +8,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 // registerWorker registers the name "saved" once more, without any later heartbeat, and returns its new ID.
@@ -58,4 +59,15 @@ func (c *cluster) advanceLeaseClock(duration time.Duration) {
 	for end := c.catalog.Elapsed + duration; c.catalog.Elapsed < end; {
 		require.NoError(c.t, c.step(nil))
 	}
+}
+
+func TestStoppedWorkerIsListedWhileNoGatewayRuns(t *testing.T) {
+	const reason = "no gateway can find the worker's saved results"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		c := newCluster(t, 1, 0)
+		id := c.registerWorker(10 * time.Minute)
+		c.advanceLeaseClock(11 * time.Minute)
+		c.registerWorker(10 * time.Minute)
+		require.NotNil(t, c.catalog.FindWorkerOrSuccessor(id), reason)
+	})
 }

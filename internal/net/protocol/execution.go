@@ -259,7 +259,6 @@ const (
 	StopCancelBilled
 	// StopOrphan says that the ticket has no holder. It is StopGatewayLost for a job with Dispatch.IsKeyless
 	// whose gateway has left the worker too or answers no Ping, and otherwise StopNone.
-	// The reply states CodeGatewayLost also if such a job has completed meanwhile.
 	StopOrphan
 	// StopGatewayLost ends it with CodeGatewayLost, unbilled: a gateway cannot serve a client that has no Idempotency-Key.
 	StopGatewayLost

@@ -12,10 +12,9 @@ const (
 	// departureCheckInterval is the least time between two checks of a pendingStop.
 	// Checks are counted instead of time, because this process may have been paused with a duplicate's Dispatch unread.
 	departureCheckInterval = 250 * time.Millisecond
-	// A job is stopped once that many consecutive checks have found no client. A keyed one may have a duplicate
-	// whose gateway has yet to attach.
-	keylessCheckCount = 1
-	keyedCheckCount   = int(resumeTimeout / departureCheckInterval)
+	// A job is stopped once that many consecutive checks have found no client. It may have a duplicate whose
+	// gateway has yet to attach, even if it is keyless: a generated request ID is a valid key.
+	departureCheckCount = int(resumeTimeout / departureCheckInterval)
 )
 
 // pendingStop is a departure that cancels its job. It ends with its attachment, which the gateway
@@ -49,7 +48,7 @@ func (h *Host) applyPendingStops(now protocol.Time) {
 			pending.checkCount = 0
 		}
 		switch worker := job.Worker; {
-		case pending.checkCount < job.getDepartureCheckCount():
+		case pending.checkCount < departureCheckCount:
 			pending.checkAt = now.Add(departureCheckInterval)
 			h.pendingStops = append(h.pendingStops, pending)
 		case job.phase == phaseQueued:
@@ -63,17 +62,9 @@ func (h *Host) applyPendingStops(now protocol.Time) {
 	}
 }
 
-func (j *Job) getDepartureCheckCount() int {
-	if j.isKeyless {
-		return keylessCheckCount
-	}
-	return keyedCheckCount
-}
-
-func (j *Job) hasOnlyKeylessClient() bool { return j.isKeyless && len(j.attachments) == 1 }
-
 // isAbandonedWithoutContent reports whether the job's only client has cancelled it, and cannot ask for its result.
+// The client of a stream may have the request ID from the response headers.
 func (j *Job) isAbandonedWithoutContent() bool {
-	return j.departureReason == protocol.StopCancelUnbilled && j.hasOnlyKeylessClient() &&
+	return j.departureReason == protocol.StopCancelUnbilled && j.isKeyless && !j.Stream && len(j.attachments) == 1 &&
 		slices.Contains(j.departures, j.attachments[0]) && !j.hasDeliveredContent()
 }

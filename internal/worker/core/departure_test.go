@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 	"github.com/floorguard/floorguard/internal/worker/core"
 	"github.com/floorguard/floorguard/internal/worker/workertest"
 )
@@ -30,9 +31,8 @@ func TestDepartureStopsAJobWithoutTheLeader(t *testing.T) {
 		f.sendDeparture(t, uint64(index+1), reason)
 	}
 	f.advanceTime(time.Second)
-	require.Equal(t, []uint64{1, 2}, f.cancelled)
-	require.Equal(t, protocol.JobRejected, f.Results[5].State)
 	f.repeatStop(t, func() {}, 3*time.Second, nil)
+	require.Equal(t, protocol.JobRejected, f.Results[5].State)
 	require.Equal(t, []uint64{1, 2, 3}, f.cancelled)
 	for index, cause := range []protocol.Code{protocol.CodeCancelled, protocol.CodeGatewayLost, protocol.CodeCancelled} {
 		id := uint64(index + 1)
@@ -70,4 +70,33 @@ func TestKeylessJobThatCompletesAfterItsDepartureIsNotBilled(t *testing.T) {
 	require.Equal(t, protocol.CodeCancelled, f.Results[1].Outcome.Cause)
 	require.False(t, f.Results[1].Outcome.Billed)
 	require.Empty(t, f.Results[1].Body)
+}
+
+func asKeylessStream(d *protocol.Dispatch) { d.IsKeyless, d.Stream = true, true }
+
+func TestKeylessStreamWaitsForALateDuplicate(t *testing.T) {
+	for _, reason := range []protocol.StopReason{protocol.StopCancelBilled, protocol.StopCancelUnbilled} {
+		f := newFixture(core.NewDefaultLimits(), 1, 0)
+		f.sendDispatch(1, asKeylessStream)
+		f.sendDeparture(t, 1, reason)
+		f.repeatStop(t, func() {}, 2500*time.Millisecond, nil)
+		require.Empty(t, f.cancelled)
+		f.completeJob(1)
+		duplicate, dispatch := workertest.NewReplies(), workertest.NewDispatch(f.worker.Incarnation, 1, "body")
+		dispatch.Stream = true
+		f.host.HandleDispatch(f.now, duplicate.Session, dispatch)
+		require.Equal(t, protocol.JobFinished, duplicate.Results[1].State)
+		require.Equal(t, protocol.CodeNone, duplicate.Results[1].Outcome.Cause)
+	}
+}
+
+func TestKeylessStreamThatCompletesAfterItsDepartureIsNotBilled(t *testing.T) {
+	const reason = "a stream without delivered content is billed"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		f := newFixture(core.NewDefaultLimits(), 1, 0)
+		f.sendDispatch(1, asKeylessStream)
+		f.sendDeparture(t, 1, protocol.StopCancelUnbilled)
+		f.completeJob(1)
+		require.False(t, f.resolveOrphan(t).Billed, reason)
+	})
 }

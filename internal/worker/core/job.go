@@ -75,8 +75,6 @@ type Job struct {
 	departureReason protocol.StopReason
 	// heldAt is the time of the latest Stop with StopNone, which the leader sends only for a ticket that has a holder.
 	heldAt protocol.Time
-	// isOrphan says that the latest Stop had StopOrphan.
-	isOrphan bool
 	// resumeDeadline, unless 0, is when the clients of closed sessions stop preventing a conditional Stop.
 	resumeDeadline protocol.Time
 	// demotedUntil is when the effect of the last Stop with IsDemoted ends, or 0.

@@ -125,7 +125,6 @@ func (h *Host) replayResult(
 		return
 	}
 	h.Counters.Replayed++
-	finished.client.handleDispatch(target.session, dispatch)
 	result := protocol.Result{State: protocol.JobFinished, Outcome: finished.Outcome}
 	if finished.Stream {
 		h.pushEvents(target, finished, 0, finished.readBlock(0))
@@ -178,8 +177,6 @@ func (h *Host) stopAssignment(
 	}
 	entry, _ := check.Claim(stop.Assignment)
 	switch job := entry.Job; {
-	case job == nil && entry.State == protocol.JobFinished && stop.Reason == protocol.StopOrphan:
-		return h.resolveFinishedOrphan(now, stop, entry.Outcome)
 	case job == nil:
 	case job.phase == phaseQueued:
 		worker := job.Worker
@@ -188,7 +185,6 @@ func (h *Host) stopAssignment(
 	case stop.Reason == protocol.StopTimeout:
 		h.abortJob(now, job, protocol.CodeTimeout)
 	default:
-		job.isOrphan = stop.Reason == protocol.StopOrphan
 		if stop.Reason == protocol.StopNone {
 			job.heldAt = now
 		}

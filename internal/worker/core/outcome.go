@@ -153,15 +153,13 @@ func (h *Host) retainOutput(now protocol.Time, job *Job, body []byte) *output {
 	finished.Assignment = job.Assignment.ID
 	finished.Outcome = job.outcome
 	finished.isAwaited = job.isAwaited
-	if job.hasOnlyKeylessClient() {
-		finished.client.session = job.attachments[0].session
-	}
 	finished.Expiry = now.Add(h.limits.ResultRetention)
 	deadline := finished.Expiry
 	if finished.Stream || len(body) > maxPushBytes { // A gateway may have to read it, even with a short retention.
 		deadline = max(deadline, now.Add(readTimeout))
 	}
 	h.store.retain(finished, deadline)
+	h.lastCompletionAt = now
 	return finished
 }
 
@@ -208,9 +206,6 @@ func (h *Host) publishState(job *Job, state protocol.JobState, errorBody []byte,
 	}
 	reply := protocol.StopReply{Shard: job.Shard, Ticket: job.Ticket, Assignment: job.Assignment.ID,
 		Incarnation: job.Worker.Incarnation, State: state, Outcome: job.outcome}
-	if job.isOrphan && finished != nil && finished.client.session != nil {
-		return // The leader repeats its Stop, which resolveFinishedOrphan answers.
-	}
 	for _, session := range job.stopWaiters {
 		h.sendStopReply(session, reply)
 	}

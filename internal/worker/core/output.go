@@ -31,8 +31,6 @@ type output struct {
 	isAwaited bool
 	// appliedExtension is the part of outputStore.extension that Expiry includes, or that preceded its retention.
 	appliedExtension time.Duration
-	// client is set if only one gateway can deliver the output.
-	client keylessClient
 }
 
 // reader is a client request that is between its first Read and its Ack.

@@ -41,8 +41,6 @@ type Session struct {
 	// probedAt is the time of the latest Ping, or 0 if any frame has followed it. silence is the result of probeGateway.
 	probedAt protocol.Time
 	silence  time.Duration
-	// frameCount counts the frames from a gateway.
-	frameCount uint64
 }
 
 // NewSession returns the state of a new connection.
@@ -89,7 +87,6 @@ func (emptyPayload) Code(*codec.Coder) {}
 // HandleGatewayFrame decodes and handles a frame from a gateway. After an error, close the connection.
 func (h *Host) HandleGatewayFrame(now protocol.Time, session *Session, frame protocol.Frame, payload []byte) error {
 	session.probedAt = 0
-	session.frameCount++
 	switch frame {
 	case protocol.FrameDispatch:
 		session.decoder = codec.NewDecoder(payload)
