@@ -5,16 +5,34 @@
 
 All figures are measured, on 8 cores of a shared 32-vCPU guest. Runs differ widely.
 
-## Causes and fixes
+## Causes and changes
 
-| Cause | Fix | Cost | Test |
-|---|---|---|---|
-| A saturated leader's timer is late behind its own goroutines, so every follower looks faster. Leadership rotated up to 8 times in 10 s, and each time all open requests were restated | The process's own CPU time is not lost time. A guard that becomes slow within 1 s of leading keeps the leadership for up to 30 s | A real fault in that second is handed over up to 30 s late | `TestOwnLoadIsNoLostTime`, `TestGuardThatIsSlowedByItsNewLeadershipKeepsIt` |
-| The leader's grant of 64 attempts and 512 key lookups for each gateway did not depend on the delay. With little spare capacity that is a queue of seconds | Both shrink with the square of the round trip | With slow decisions, more keyed requests get 429 without a lookup (`bug-saturated-gateway-sheds-retry.md`) | `TestGrantShrinksWhileDecisionsAreSlow` |
-| Every request of a contract was sent without credit until the leader had stated that the window's floor was full. A tenant far above its floor delayed that statement past the end of each window. 05e2e58 collapses too | If a contract exceeded a floor in the last 5 s, its attempts beyond `floor_rps` undecided ones need credit. Unsent attempts become best-effort when the statement arrives | Such a tenant's in-floor request waits for credit if it follows a whole floor of undecided duplicates on one gateway | `surplus_test.go` |
-| Keeping the heap's headroom resident took 22% of a one-core guard during 5 s of overload (one profile) | No headroom below 4 cores | Such a guard takes the page faults when it needs the pages | None |
+The bug is open. Three of the five changes broke promises under ordinary faults, and were undone.
+
+| Cause | Change | State |
+|---|---|---|
+| A saturated leader's timer is late behind its own goroutines, so every follower looks faster. Leadership rotated up to 8 times in 10 s, and each time all open requests were restated | The process's own CPU time is not lost time | Kept. `TestOwnLoadIsNoLostTime` |
+| An idle follower does not measure what its core can sustain | Suppressed handover: a guard that became slow within 1 s of leading kept the leadership for up to 30 s | Undone |
+| The leader's grant of 64 attempts and 512 key lookups for each gateway does not depend on the delay. With little spare capacity that is a queue of seconds | Shrinking grant: both shrank with the square of the round trip | Undone |
+| Every request of a contract is sent without credit until the leader has stated that the window's floor is full. A tenant far above its floor delays that statement past the end of each window. 05e2e58 collapses too | Surplus queue: if a contract had exceeded a floor in the last 5 s, its attempts beyond `floor_rps` undecided ones needed credit. Unsent attempts became best-effort when the statement arrived | Undone |
+| Keeping the heap's headroom resident took 22% of a one-core guard during 5 s of overload (one profile) | No headroom below 4 cores. Such a guard takes the page faults when it needs the pages | Kept, without a test |
+
+## Why three were undone
+
+An independent tester (a model) who reviewed them showed these regressions on real processes. No release had them.
+
+| Change | Trigger and cause | With it | Undone, three runs | Test |
+|---|---|---|---|---|
+| Surplus queue | A floor of 10, 15 new requests/s, 500 duplicates/s and a round trip of about 120 ms. Duplicates use no floor but counted toward `floor_rps`, so in-floor requests timed out behind them, as did another tenant's retries | Three windows with 0 to 8 of 10, in both runs | 10 in every window | `TestAttemptsNeedNoCreditUntilTheirOwnWindowIsFull` |
+| Shrinking grant | 600 keyed requests/s and a round trip of about 280 ms, on an almost idle gateway. The lookup quota shrank, though the delay was no queue | Of 240 retries of completed keys, 26 and 23 got 429, and 52 and 47 got 503 | No 429; 4 to 9 got 503 | `TestSlowDecisionsShedNoKeyedRequestBeforeItsLookup` |
+| Suppressed handover | A leader is stopped for over 95% of the time from 0.2 s after its election. The onset does not tell a fault from load | 4.9% late in one of two runs; in the other it lost the leadership without a handover. The tester's: 1.9 to 7.7% | One handover; 0.1 to 0.4% late | `TestLeaderThatSlowsJustAfterItsElectionHandsOver` |
+
+No repair was built. Only the leader knows which attempts are duplicates, and a round trip alone does not tell a slow link from a queue.
+The cost is that most of the gain below is lost.
 
 ## Measurements
+
+"After" has all five changes. These runs were not repeated with only the two that were kept.
 
 `bin/decisions --duration 6s`, with each guard on one core. A cell has wrong tenant-seconds; requests that timed out; handovers.
 
@@ -53,6 +71,7 @@ With the guards stopped for 90% of the time instead, the shrinking grant alone c
 ## Open
 
 - `TestOverloadedShardKeepsItsFloors` offers only in-floor requests, to guards that are stopped for 95% of the time. No shedding can help it.
-- A gateway cannot tell that a request is above the floor while its own part of a contract's flood is near the floor, as in the last row.
+- `TestFloodAboveAFloorMissesNoFloorOnASlowShard` stops them for 80%, while four contracts send 60 times their floors. In one run each, its scenario missed 8 floors, none without the flood, and 1 with all five changes.
+- The surplus queue could not help while each gateway's part of a flood was near the floor, as on 12 gateways above.
   A lower limit, from its share of the previous window, was not built: it would delay in-floor requests when the spread changes.
-- The first leader still hands over once if its followers are equally short of CPU time.
+- A leader still hands over if its followers are equally short of CPU time: twice in each of those three runs.

@@ -21,6 +21,7 @@ The figures are from a quarter of the scenario on 8 cores of a shared guest: 45,
 | Instead, `Connection: close` on reserved connections at the limit | | 230, 0, 225 |
 | Both | 0, 0 | 0, 7, 5 |
 
+The last four rows include three changes that were later undone (`bug-overloaded-shard.md`). The yield was not measured without them.
 The rows were only partly alternated, and runs differ more than builds do. So the yield's gain is likely but not proven, and the first two rows of the new code may differ only by the machine's load.
 The closes removed most resets, but were not kept: in the two failed runs without the yield, the generators lacked ports or descriptors for over 100,000 attempts.
 

@@ -42,6 +42,18 @@ func TestOverloadedShardKeepsItsFloors(t *testing.T) {
 	knownbug.ExpectIntermittentFailure(t, idleCores, assertNoPromiseFails(getBugScenarioPath("starved-shard")))
 }
 
+func TestFloodAboveAFloorMissesNoFloorOnASlowShard(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "on 8 idle cores", func(t *testing.T) {
+		run := runBench(t, filepath.Join("..", "..", getBugScenarioPath("contract-flood")))
+		verdicts := map[string]checker.Verdict{}
+		for _, promise := range run.Promises {
+			verdicts[promise.ID] = promise.Verdict
+		}
+		// The pauses of the guards alone break P7, but not P1.
+		assert.Equal(t, checker.VerdictPass, verdicts["P1"], "P1; answers: %v", run.Answers)
+	})
+}
+
 func TestStarvedGatewayKeepsItsFloors(t *testing.T) {
 	knownbug.ExpectIntermittentFailure(t, idleCores, assertNoPromiseFails(getBugScenarioPath("starved-gateway")))
 }

@@ -26,8 +26,6 @@ const (
 	// Every trialWindowCount windows, a session whose credit falls tries a horizon of trialGain round trips.
 	trialWindowCount = 4
 	trialGain        = 1.25
-	// The grant shrinks from a round trip of jitterGain horizons, or of a quarter of DecisionTimeout.
-	jitterGain = 1.25
 )
 
 // sendCredit has a session's unacknowledged batches, and limits the requests in them.
@@ -37,8 +35,6 @@ type sendCredit struct {
 	requestCount, bestEffortCount, lookupCount int
 	// offered is the last ShardReply.Credit, and granted the part of it that this gateway's own congestion leaves.
 	offered, granted int
-	// delayReduction is the part of both, from 0 to 1, that may not be sent because of the queueing delay.
-	delayReduction float64
 	// earned is the count of acknowledged requests, decayed over the horizon until the uptime earnedAt.
 	earned   float64
 	earnedAt time.Duration
@@ -74,11 +70,6 @@ func (c *sendCredit) addBatch(batch unacknowledgedBatch) {
 
 func (c *sendCredit) getLimit() int { return max(c.granted, protocol.MinCredit) + int(c.earned) }
 
-// scaleByDelay applies delayReduction to a grant. A positive grant stays positive.
-func (c *sendCredit) scaleByDelay(grant int) int {
-	return max(grant-int(float64(grant)*c.delayReduction), min(grant, 1))
-}
-
 // getInFloorRoom returns how many more in-floor attempts and queries may be sent.
 func (c *sendCredit) getInFloorRoom() int {
 	if !c.limitsInFloor {
@@ -90,9 +81,7 @@ func (c *sendCredit) getInFloorRoom() int {
 // getBestEffortRoom returns how many best-effort requests may follow inFloorCount others in the next batch.
 // The granted part is theirs alone, so a slow commit does not stop them all.
 func (c *sendCredit) getBestEffortRoom(inFloorCount int) int {
-	granted := c.scaleByDelay(c.granted)
-	limit := max(granted, protocol.MinCredit) + int(c.earned)
-	return max(limit-c.requestCount-inFloorCount, granted-c.bestEffortCount, 0)
+	return max(c.getLimit()-c.requestCount-inFloorCount, c.granted-c.bestEffortCount, 0)
 }
 
 // getLookupRoom returns how many more key lookups may be sent. A keyed request is shed only after its lookup, so
@@ -100,7 +89,7 @@ func (c *sendCredit) getBestEffortRoom(inFloorCount int) int {
 func (c *sendCredit) getLookupRoom() int { return max(c.getLookupLimit()-c.lookupCount, 0) }
 
 func (c *sendCredit) getLookupLimit() int {
-	return lookupsPerCredit * c.scaleByDelay(max(c.offered, protocol.MinCredit))
+	return lookupsPerCredit * max(c.offered, protocol.MinCredit)
 }
 
 // acknowledgeBatches removes the oldest count batches, at least one, and adds their requests to the credit.
@@ -134,7 +123,6 @@ func (m *Machine) updateCredit(s *session, granted, batchCount int) {
 	credit := &s.credit
 	credit.offered = granted
 	credit.granted = m.scaleByCongestion(s, granted)
-	credit.delayReduction = m.getDelayReduction(s)
 	credit.limitsInFloor = granted == 0 || credit.limitsInFloor && len(s.pending.inFloor) > 0
 	if batchCount == 0 {
 		return
@@ -146,15 +134,6 @@ func (m *Machine) updateCredit(s *session, granted, batchCount int) {
 		horizon += s.lastRoundTrip
 	}
 	credit.acknowledgeBatches(batchCount, m.uptime, horizon)
-}
-
-// getDelayReduction returns sendCredit.delayReduction, which leaves the square of the tolerated round trip over
-// the present one. The grants of all gateways would otherwise be a queue of constant length, in which in-floor
-// attempts wait for seconds if the leader has little capacity to spare.
-func (m *Machine) getDelayReduction(s *session) float64 {
-	tolerated := min(jitterGain*float64(s.getLosslessHorizon(m.targetDelay)), float64(m.config.DecisionTimeout/4))
-	ratio := tolerated / max(float64(s.roundTrip), tolerated)
-	return 1 - ratio*ratio
 }
 
 // updateTrial tells a commit that has become slower from a queue. Under a longer horizon, a queue grows past that and
@@ -173,11 +152,8 @@ func (m *Machine) updateTrial(s *session) {
 }
 
 func (m *Machine) getHorizon(s *session) time.Duration {
-	return scaleByLoss(&m.loss, s.getLosslessHorizon(scaleByWeight(s, m.targetDelay)))
-}
-
-func (s *session) getLosslessHorizon(targetDelay time.Duration) time.Duration {
-	return max(max(targetDelay, horizonPerBaseline*s.credit.baseline)+s.retryInterval, s.credit.trialHorizon)
+	horizon := max(scaleByWeight(s, m.targetDelay), horizonPerBaseline*s.credit.baseline) + s.retryInterval
+	return scaleByLoss(&m.loss, max(horizon, s.credit.trialHorizon))
 }
 
 // scaleByWeight returns the part of a grant or a target delay that a gateway gets while it is slower than the others.
@@ -201,7 +177,7 @@ func (m *Machine) isCreditFalling(s *session) bool {
 }
 
 func (s *session) isWaitingForCredit() bool {
-	return s.credit.limitsInFloor || s.credit.getBestEffortRoom(0) < len(s.pending.surplus)+len(s.pending.bestEffort)
+	return s.credit.limitsInFloor || s.credit.getBestEffortRoom(0) < len(s.pending.bestEffort)
 }
 
 // dropUnsendableAttempts removes the attempts at the front of list that have ended and, while the list

@@ -111,10 +111,6 @@ type Machine struct {
 	// targetDelay is the queueing delay in admission above which best-effort attempts are shed.
 	targetDelay time.Duration
 	shedHints   map[poolKey]shedHint
-	// hasNewFullFloor is set from the first statement that a window's floor is full until reclassifyAttempts.
-	hasNewFullFloor bool
-	// floorCounters has the counter of each contract's last attempt.
-	floorCounters map[poolKey]*floorCounter
 	// unheldKeys has the expiry of each key from ShardReply.UnheldKeys.
 	unheldKeys map[protocol.RequestKey]time.Duration
 	duplicates map[ticketKey]*duplicateHolds
@@ -130,14 +126,13 @@ type Machine struct {
 // New returns a Machine, which at once asks output to connect to config.Guards.
 func New(config Config, output Output) *Machine {
 	m := &Machine{
-		environment:   environment{config: config, output: output, catalog: &catalog.Catalog{}},
-		requests:      newHandleTable(),
-		queryQuota:    newQuota(),
-		duplicates:    map[ticketKey]*duplicateHolds{},
-		unheldKeys:    map[protocol.RequestKey]time.Duration{},
-		targetDelay:   maxTargetDelay,
-		shedHints:     map[poolKey]shedHint{},
-		floorCounters: map[poolKey]*floorCounter{},
+		environment: environment{config: config, output: output, catalog: &catalog.Catalog{}},
+		requests:    newHandleTable(),
+		queryQuota:  newQuota(),
+		duplicates:  map[ticketKey]*duplicateHolds{},
+		unheldKeys:  map[protocol.RequestKey]time.Duration{},
+		targetDelay: maxTargetDelay,
+		shedHints:   map[poolKey]shedHint{},
 	}
 	m.Guards = GuardClient{
 		environment: &m.environment,

@@ -318,22 +318,3 @@ func TestBacklogTooOldToDecideIsRefusedInItsOwnWindows(t *testing.T) {
 	}
 	require.Equal(t, expected, actual)
 }
-
-func TestGrantShrinksWhileDecisionsAreSlow(t *testing.T) {
-	b := newBottleneck(t)
-	credit := &b.sessions[0].credit
-	b.runLoad(time.Second, 5*time.Millisecond, 1, 50)
-	for _, latency := range []time.Duration{100, 300, 500} {
-		b.runLoad(time.Second, latency*time.Millisecond, 0, 50)
-	}
-	b.submitBurst(bestEffortTenant, 1000)
-	b.finished = nil
-	require.Positive(t, credit.bestEffortCount)
-	require.Less(t, credit.bestEffortCount, testCredit/2)
-	require.Less(t, credit.getLookupLimit(), lookupsPerCredit*testCredit/2)
-
-	b.runLoad(time.Second, 5*time.Millisecond, 1, 50)
-	_, shedCount := b.runLoad(time.Second, 5*time.Millisecond, 1, 50)
-	require.Zero(t, shedCount)
-	require.Equal(t, lookupsPerCredit*testCredit, credit.getLookupLimit())
-}

@@ -109,9 +109,7 @@ type Request struct {
 	session         *session
 	previous, next  *Request
 	phase           phase
-	quota           *quota        // nil unless the request counts in one
-	floorCounter    *floorCounter // likewise
-	isSurplus       bool
+	quota           *quota // nil unless the request counts in one
 	lookup          lookupState
 	inWaiting       bool
 	abandoned       bool

@@ -63,10 +63,10 @@ type pendingItems struct {
 	watches  []protocol.Watch
 	reports  []protocol.Report
 	releases []protocol.Release
-	// inFloor and surplus have the attempts that may be in-floor, bestEffort the others, and lookups the key lookups.
-	inFloor, surplus, bestEffort, lookups []*Request
-	queries                               []protocol.Query
-	counts                                []protocol.Counts
+	// inFloor has the attempts that may be in-floor, bestEffort the other attempts, and lookups the key lookups.
+	inFloor, bestEffort, lookups []*Request
+	queries                      []protocol.Query
+	counts                       []protocol.Counts
 }
 
 func newSession(shard protocol.ShardID) *session {
@@ -110,8 +110,7 @@ func (m *Machine) hasSendableItems(s *session) bool {
 	if len(p.lookups) > 0 && !s.isStalled() && s.credit.getLookupRoom() > 0 {
 		return true
 	}
-	hasAttempts := len(p.bestEffort) > 0 || len(p.surplus) > 0 && !m.isRouteSilent(s)
-	return hasAttempts && !s.isStalled() && m.getBestEffortRoom(s, 0) > 0
+	return len(p.bestEffort) > 0 && !s.isStalled() && m.getBestEffortRoom(s, 0) > 0
 }
 
 // enqueue adds an item to a list of s.pending. A closed session drops it, because openSession restates it.
@@ -188,11 +187,6 @@ func (m *Machine) HandleReply(now time.Duration, reply *protocol.ShardReply) {
 	for index := range reply.Updates {
 		m.handleUpdate(s, &reply.Updates[index])
 	}
-	if m.hasNewFullFloor && m.isFresh() {
-		m.hasNewFullFloor = false
-		m.reclassifyAttempts(&s.pending.inFloor)
-		m.reclassifyAttempts(&s.pending.surplus)
-	}
 	m.hasPendingItems = m.hasPendingItems || m.hasSendableItems(s)
 	for index := range reply.Usage {
 		m.handleUsage(s, &reply.Usage[index])
@@ -223,7 +217,6 @@ func (m *Machine) tickSession(s *session) {
 	}
 	// The bodies of attempts that time out while they wait must not be retained.
 	m.dropUnsendableAttempts(s, &s.pending.inFloor)
-	m.dropUnsendableAttempts(s, &s.pending.surplus)
 	m.dropUnsendableAttempts(s, &s.pending.bestEffort)
 	m.dropUnsendableAttempts(s, &s.pending.lookups)
 	for queries := &s.pending.queries; len(*queries) > 0 && m.FindRequest((*queries)[0].Handle) == nil; {
@@ -279,9 +272,6 @@ func (m *Machine) sendBatch(s *session) {
 	inFloorCount := len(batch.Attempts) + len(batch.Queries)
 	if !s.isStalled() {
 		requestRoom = min(room-inFloorCount, m.getBestEffortRoom(s, inFloorCount))
-		if !m.isRouteSilent(s) {
-			m.addRequestsToBatch(s, &pending.surplus, &requestRoom)
-		}
 		m.addRequestsToBatch(s, &pending.bestEffort, &requestRoom)
 	}
 	requestCount := len(batch.Attempts) + len(batch.Queries)
@@ -296,8 +286,8 @@ func (m *Machine) sendBatch(s *session) {
 		room -= 1 + len(pending.counts[count].Shed)
 	}
 	batch.Counts = takeItems(&pending.counts, &count)
-	hasWaitingAttempts := len(pending.inFloor)+len(pending.surplus) > 0 && m.isRouteSilent(s) ||
-		len(pending.surplus)+len(pending.bestEffort)+len(pending.lookups) > 0 && s.isStalled()
+	hasWaitingAttempts := len(pending.inFloor) > 0 && m.isRouteSilent(s) ||
+		len(pending.bestEffort)+len(pending.lookups) > 0 && s.isStalled()
 	s.synchronized = s.synchronized ||
 		!m.hasSendableItems(s) && !hasWaitingAttempts && s.restatement.isComplete() && !s.hasAttemptToResend()
 	s.needsBatch = false
@@ -313,8 +303,7 @@ func (m *Machine) sendBatch(s *session) {
 // hasAttemptToResend reports whether an attempt that may hold a ticket from an earlier epoch waits for credit.
 func (s *session) hasAttemptToResend() bool {
 	isResent := func(request *Request) bool { return request.phase == phaseUndecided && request.Attempt.Resent }
-	return slices.ContainsFunc(s.pending.inFloor, isResent) || slices.ContainsFunc(s.pending.surplus, isResent) ||
-		slices.ContainsFunc(s.pending.bestEffort, isResent)
+	return slices.ContainsFunc(s.pending.inFloor, isResent) || slices.ContainsFunc(s.pending.bestEffort, isResent)
 }
 
 // addRequestsToBatch moves up to *room requests from list to the batch.

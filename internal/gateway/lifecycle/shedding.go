@@ -89,30 +89,25 @@ type shedHint struct {
 // Unless it may be in-floor, it otherwise enters a quota.
 func (m *Machine) classifyAttempt(request *Request) (isShed bool) {
 	attempt := &request.Attempt
-	contract := m.catalog.Plans.FindPlan(attempt.Arrival.Window()).FindContract(attempt.Tenant, attempt.Model)
-	if contract != nil {
+	window := attempt.Arrival.Window()
+	hint := m.shedHints[poolKey{attempt.Tenant, attempt.Model}]
+	if contract := m.catalog.Plans.FindPlan(window).FindContract(attempt.Tenant, attempt.Model); contract != nil {
 		request.FloorRPS, request.contractDeadline = contract.FloorRPS, contract.Deadline
+		isFull := hint.floorFull && hint.window == window && hint.plansVersion == m.catalog.PlansVersion
+		if contract.Covers(attempt.Size) && !isFull {
+			return false
+		}
 	}
 	if m.takeUnheldKey(request) {
 		return false
 	}
-	if contract != nil && contract.Covers(attempt.Size) && !m.isFloorFull(attempt) {
-		m.countFloorAttempt(request)
-		return false
-	}
-	request.Status.ShedFor = max(m.shedHints[poolKey{attempt.Tenant, attempt.Model}].until-m.now, 0)
+	request.Status.ShedFor = max(hint.until-m.now, 0)
 	s := request.session
 	if request.Status.ShedFor == 0 && !request.OverBudget &&
 		s.attemptQuota.addRequest(request, m.getAttemptLimit(request)) {
 		return false
 	}
 	return !m.startKeyLookup(request)
-}
-
-// isFloorFull reports whether a leader has stated that the floor of the attempt's window is full.
-func (m *Machine) isFloorFull(attempt *protocol.Attempt) bool {
-	hint := m.shedHints[poolKey{attempt.Tenant, attempt.Model}]
-	return hint.floorFull && hint.window == attempt.Arrival.Window() && hint.plansVersion == m.catalog.PlansVersion
 }
 
 // getAttemptLimit returns the limit on the shard's undecided best-effort attempts under which request must fit.
@@ -150,7 +145,7 @@ func (m *Machine) recordShedHint(request *Request, update *protocol.Update) {
 		return
 	}
 	key := poolKey{request.Attempt.Tenant, request.Attempt.Model}
-	hint, wasFull := m.shedHints[key], m.isFloorFull(&request.Attempt)
+	hint := m.shedHints[key]
 	if isOverloaded {
 		hint.until = m.now + update.ShedFor
 	}
@@ -163,7 +158,6 @@ func (m *Machine) recordShedHint(request *Request, update *protocol.Update) {
 		}
 	}
 	m.shedHints[key] = hint
-	m.hasNewFullFloor = m.hasNewFullFloor || !wasFull && m.isFloorFull(&request.Attempt)
 }
 
 // shedUntil sheds the pool's best-effort requests at least until the given time.

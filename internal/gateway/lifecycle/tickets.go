@@ -115,8 +115,6 @@ func (m *Machine) restateRequest(request *Request) {
 		enqueue(m, s, &s.pending.lookups, request)
 	case request.quota != nil:
 		enqueue(m, s, &s.pending.bestEffort, request)
-	case request.isSurplus:
-		enqueue(m, s, &s.pending.surplus, request)
 	default:
 		enqueue(m, s, &s.pending.inFloor, request)
 	}
@@ -229,7 +227,6 @@ func (m *Machine) handleQueryAnswer(request *Request, update *protocol.Update) {
 
 func (m *Machine) handleDecision(request *Request, update *protocol.Update) {
 	request.releaseQuota()
-	request.releaseFloorCounter()
 	request.Status, request.DecidedAt = *update, m.now
 	m.recordShedHint(request, update)
 	if update.State == protocol.StateRefused {
@@ -287,7 +284,6 @@ func (m *Machine) finishRequest(request *Request, reason EndReason) {
 	}
 	request.releaseQuota()
 	m.removeDuplicate(request)
-	request.releaseFloorCounter()
 	m.Workers.endCall(request)
 	request.session.removeRequest(request)
 	m.requests.removeRequest(request.Attempt.Handle)

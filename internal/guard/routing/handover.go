@@ -44,11 +44,6 @@ const (
 	slowRoundTrip = 35 * time.Millisecond
 	// stealSettleTime is how long a guard must have led before its steal is that of a leader.
 	stealSettleTime = 3 * time.Second
-	// A guard that was fast as a follower, and is slow within loadOnsetTime of leading, is slowed by the load, as its
-	// successor would be: an idle follower does not measure what a core can sustain. It keeps the leadership until it has
-	// not been slow for loadRecoveryTime, and for at most minSpeedLimitTime.
-	loadOnsetTime    = time.Second
-	loadRecoveryTime = 3 * time.Second
 	// returnRatio is the most by which a preferred leader may be slower.
 	// It is below those two ratios, so that no leadership alternates.
 	returnRatio = 1.25
@@ -117,9 +112,6 @@ func (p *HandoverPolicy) ChooseSuccessor(state *LeadershipState) (successor prot
 		p.preferred = replicaWatch{}
 		p.fresherSince, p.linkedSince = 0, 0
 		p.slowness = slownessWatch{startedAt: state.Monotonic, sampledAt: state.Monotonic, decideTime: state.DecideTime}
-		if state.Speed.WorkRate != 0 && p.slowness.findFasterVoter(state) == 0 {
-			p.slowness.suppressedUntil = state.Monotonic + loadOnsetTime
-		}
 	}
 	fasterVoter := p.slowness.observe(state)
 	fresherVoter := findFresherVoter(state)
@@ -196,8 +188,6 @@ type slownessWatch struct {
 	sampledAt, decideTime time.Duration
 	// saturatedCount counts the latest periods above saturatedLoad.
 	saturatedCount int
-	// suppressedUntil ends the time in which slowness is attributed to the load, and causes no handover.
-	suppressedUntil time.Duration
 }
 
 // observe returns a faster voter if the leader is slow, and otherwise 0.
@@ -215,12 +205,7 @@ func (w *slownessWatch) observe(state *LeadershipState) protocol.MemberID {
 	if !isSlow || state.OpenTicketCount == 0 || state.Speed.WorkRate == 0 {
 		return 0
 	}
-	fasterVoter := w.findFasterVoter(state)
-	if fasterVoter != 0 && state.Monotonic < w.suppressedUntil {
-		w.suppressedUntil = min(state.Monotonic+loadRecoveryTime, w.startedAt+minSpeedLimitTime)
-		return 0
-	}
-	return fasterVoter
+	return w.findFasterVoter(state)
 }
 
 // getMinRatio returns the multiple of the leader's work rate that the voter's must exceed.

@@ -213,32 +213,16 @@ func TestOwnLoadIsNoLostTime(t *testing.T) {
 	}
 }
 
-func TestGuardThatIsSlowedByItsNewLeadershipKeepsIt(t *testing.T) {
+func TestLeaderThatSlowsJustAfterItsElectionHandsOver(t *testing.T) {
 	var policy HandoverPolicy
 	state := newLeadershipState(3, []uint64{100, 100, 100})
-	fast, slow := Speed{WorkRate: 100}, Speed{WorkRate: 10, LostShare: 0.9}
-	handsOverWithin := func(duration time.Duration, speed Speed) bool {
-		state.Speed = speed
-		for end := state.Monotonic + duration; state.Monotonic < end; state.Monotonic += 100 * time.Millisecond {
-			if successor, _ := policy.ChooseSuccessor(state); successor != 0 {
-				state.Epoch++
-				state.Monotonic += time.Minute
-				return true
-			}
-		}
-		return false
-	}
-	assert.False(t, handsOverWithin(speedPeriod, fast))
-	assert.False(t, handsOverWithin(minSpeedLimitTime-time.Second, slow))
-	assert.True(t, handsOverWithin(time.Second, slow), "the suppression is bounded")
+	state.Speed = Speed{WorkRate: 100}
+	successor, _ := policy.ChooseSuccessor(state)
+	assert.Zero(t, successor)
 
-	assert.True(t, handsOverWithin(speedPeriod, slow), "it was slow before it led")
-
-	assert.False(t, handsOverWithin(loadOnsetTime, fast))
-	assert.True(t, handsOverWithin(speedPeriod, slow), "it became slow later")
-
-	assert.False(t, handsOverWithin(speedPeriod, fast))
-	assert.False(t, handsOverWithin(time.Second, slow))
-	assert.False(t, handsOverWithin(loadRecoveryTime, fast))
-	assert.True(t, handsOverWithin(speedPeriod, slow), "it had recovered")
+	state.Monotonic += 200 * time.Millisecond
+	state.Speed = Speed{WorkRate: 10, LostShare: 0.9}
+	successor, reason := policy.ChooseSuccessor(state)
+	assert.NotZero(t, successor)
+	assert.Equal(t, ReasonSlowLeader, reason)
 }
