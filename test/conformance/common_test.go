@@ -18,7 +18,7 @@ import (
 
 // TestEveryServer runs the same requests against each server.
 func TestEveryServer(t *testing.T) {
-	t.Parallel()
+	// The other tests' clusters would start at the same moment: see TestWorkerThatStartedOnSaturatedCoresLendsIdleSlots.
 	for name, startServer := range serverStarters {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -46,6 +46,9 @@ func TestEveryServer(t *testing.T) {
 var prompts = map[string]string{chatPath: greeting, completionsPath: `"prompt":"hello there",`}
 
 func checkIdleSlotsAreLent(c *cluster) {
+	status, err := c.admin.GetStatus(c.Context())
+	require.NoError(c, err)
+	c.Logf("lending: %q", status.Models[0].Lending)
 	for range 10 {
 		result := c.requireCompletion(call{tenant: bestEffort, path: chatPath, fields: greeting + `"max_tokens":4`})
 		assert.Equal(c, "best_effort", result.header.Get("Floorguard-Class"))
