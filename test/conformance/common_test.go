@@ -18,7 +18,7 @@ import (
 
 // TestEveryServer runs the same requests against each server.
 func TestEveryServer(t *testing.T) {
-	// The other tests' clusters would start at the same moment: see TestWorkerThatStartedOnSaturatedCoresLendsIdleSlots.
+	t.Parallel()
 	for name, startServer := range serverStarters {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
