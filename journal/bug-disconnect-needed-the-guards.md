@@ -9,5 +9,6 @@
 - **Cost.** One byte in each `Detach`. During such a partition a stream is billed for 3 s more than it would otherwise be.
 - **Regression.** The first version waited only 250 ms without a key. An independent tester (a model) of billing repeated such a stream with its `X-Request-Id` on a gateway that lost
   packets for 0.4 s, and the waiting client got `cancelled` and a bill. Every job now waits 3 s, and a stream's completion is never made a cancellation. `TestKeylessStreamWaitsForALateDuplicate`.
-- **Open.** So a keyless stream that completes within those 3 s is billed again, although its client left before any content. Withholding the outcome until the 3 s end was not tried.
-  `TestKeylessStreamThatCompletesAfterItsDepartureIsNotBilled`, expected to fail.
+- **Second fix.** A keyless stream that completed within those 3 s was then billed again, although its client had left before any content. Its completion is now withheld
+  (`bug-keyless-completion-after-gateway-death.md`), so a duplicate still gets it, and the departure otherwise cancels it. On real processes, 6 of 6 were billed before and none after.
+  `TestKeylessStreamThatCompletesAfterItsDepartureIsNotBilled`.

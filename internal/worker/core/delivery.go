@@ -75,7 +75,7 @@ func (h *Host) HandleRead(now protocol.Time, session *Session, read *protocol.Re
 	case found == nil && h.byIncarnation[read.Worker] == nil:
 		chunk.Kind = protocol.ChunkWrongWorker
 	case found == nil:
-	case found.job != nil && found.job.phase != phaseRunning: // A cancellation's bill depends on no later Chunk.
+	case found.job != nil && !found.job.acceptsClients(): // A cancellation's bill depends on no later Chunk.
 	case found.job == nil && found.Outcome.Cause != protocol.CodeNone && found.Outcome.BackendStatus == 0:
 	case h.RefusesTransfers && found.getLength() > protocol.OutputBlockBytes:
 		chunk.Kind = protocol.ChunkWrongWorker

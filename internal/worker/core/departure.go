@@ -40,7 +40,7 @@ func (h *Host) applyPendingStops(now protocol.Time) {
 		pending := h.pendingStops[0]
 		h.pendingStops = h.pendingStops[1:]
 		job := h.attached[pending.target]
-		if job == nil || job.phase > phaseRunning || pending.target.session.isClosed() {
+		if job == nil || job.phase != phaseQueued && !job.acceptsClients() || pending.target.session.isClosed() {
 			continue // A gateway restates a departure on its next connection.
 		}
 		pending.checkCount++

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
 	"github.com/floorguard/floorguard/internal/worker/core"
 	"github.com/floorguard/floorguard/internal/worker/workertest"
 )
@@ -88,15 +87,4 @@ func TestKeylessStreamWaitsForALateDuplicate(t *testing.T) {
 		require.Equal(t, protocol.JobFinished, duplicate.Results[1].State)
 		require.Equal(t, protocol.CodeNone, duplicate.Results[1].Outcome.Cause)
 	}
-}
-
-func TestKeylessStreamThatCompletesAfterItsDepartureIsNotBilled(t *testing.T) {
-	const reason = "a stream without delivered content is billed"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		f := newFixture(core.NewDefaultLimits(), 1, 0)
-		f.sendDispatch(1, asKeylessStream)
-		f.sendDeparture(t, 1, protocol.StopCancelUnbilled)
-		f.completeJob(1)
-		require.False(t, f.resolveOrphan(t).Billed, reason)
-	})
 }

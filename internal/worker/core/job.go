@@ -23,6 +23,7 @@ const (
 	phaseCancelling         // holds a slot; the outcome follows when the executor stops
 	phaseAborted            // holds a slot; the outcome is already sent
 	phaseAwaitingAcks       // cancelled and stopped; the outcome follows when its bill is known
+	phaseWithheld           // completed; the outcome follows when it is known whether a client waits (withheld.go)
 )
 
 // Job is one assignment, from its first Dispatch until it is rejected or its
@@ -73,6 +74,10 @@ type Job struct {
 	departures []attachment
 	// departureReason is the latest Detach.Reason other than StopNone.
 	departureReason protocol.StopReason
+	// hasKeyedDuplicate says that a Dispatch without IsKeyless has attached, so a client has the request ID.
+	hasKeyedDuplicate bool
+	// withheld is nil unless the job has been in phaseWithheld.
+	withheld *withheldCompletion
 	// heldAt is the time of the latest Stop with StopNone, which the leader sends only for a ticket that has a holder.
 	heldAt protocol.Time
 	// resumeDeadline, unless 0, is when the clients of closed sessions stop preventing a conditional Stop.

@@ -15,6 +15,7 @@ const orphanSilenceTimeout = 1250 * time.Millisecond
 
 // HandleDispatch starts an assignment, attaches to it, or replays its result. It does not retain dispatch.
 func (h *Host) HandleDispatch(now protocol.Time, session *Session, dispatch *protocol.Dispatch) {
+	session.lastFrameAt = now
 	h.applyAcks(now, session, dispatch.Acks)
 	h.HandleDetach(session, dispatch.Handle)
 	target, assignment := attachment{session, dispatch.Handle}, &dispatch.Assignment
@@ -43,7 +44,12 @@ func (h *Host) HandleDispatch(now protocol.Time, session *Session, dispatch *pro
 		h.submitJob(now, entry.Job, dispatch.Body)
 		h.scheduleJobs(now, worker)
 	case entry.Job != nil:
-		h.attachJob(target, entry.Job)
+		job := entry.Job
+		job.hasKeyedDuplicate = job.hasKeyedDuplicate || !dispatch.IsKeyless
+		h.attachJob(target, job)
+		if job.phase == phaseWithheld && (job.hasKeyedDuplicate || dispatch.IsAwaited) {
+			h.publishCompletion(now, job)
+		}
 	case entry.State == protocol.JobFinished:
 		h.replayResult(
 			now,
@@ -89,7 +95,7 @@ func (h *Host) attachJob(target attachment, job *Job) {
 	job.attachments = append(job.attachments, target)
 	job.resumeDeadline = 0
 	h.attached[target] = job
-	if job.phase == phaseRunning && job.stream != nil {
+	if job.acceptsClients() && job.stream != nil {
 		h.pushEvents(target, job.stream, 0, job.stream.readBlock(0))
 	} else if job.phase == phaseRunning {
 		h.announceStart(target, job)
@@ -184,6 +190,8 @@ func (h *Host) stopAssignment(
 		h.scheduleJobs(now, worker) // The free slots may have been kept for that job.
 	case stop.Reason == protocol.StopTimeout:
 		h.abortJob(now, job, protocol.CodeTimeout)
+	case job.isHolderConfirmed(now, stop):
+		h.publishCompletion(now, job)
 	default:
 		if stop.Reason == protocol.StopNone {
 			job.heldAt = now
@@ -206,7 +214,7 @@ func (h *Host) stopAssignment(
 
 func (h *Host) stopStartedJob(now protocol.Time, job *Job, reason protocol.StopReason) {
 	switch {
-	case job.phase != phaseRunning || reason == protocol.StopNone:
+	case !job.acceptsClients() || reason == protocol.StopNone:
 	case reason == protocol.StopGatewayLost:
 		h.cancelJob(now, job, protocol.CodeGatewayLost)
 	default:

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
 	"github.com/floorguard/floorguard/internal/worker/core"
 	"github.com/floorguard/floorguard/internal/worker/workertest"
 )
@@ -45,15 +44,4 @@ func TestCompletionOfAnOrphanIsReportedWithoutAnotherStop(t *testing.T) {
 	f.sendStop(1, protocol.StopOrphan)
 	f.completeJob(1)
 	require.Equal(t, protocol.JobFinished, f.StopReplies[len(f.StopReplies)-1].State)
-}
-
-func TestKeylessJobThatCompletesAfterItsGatewayDiedIsNotBilled(t *testing.T) {
-	const reason = "a result that no client can fetch is billed"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		f := newFixture(core.NewDefaultLimits(), 1, 0)
-		f.sendDispatch(1, withoutKey)
-		f.Session.Close()
-		f.completeJob(1)
-		require.False(t, f.resolveOrphan(t).Billed, reason)
-	})
 }

@@ -83,8 +83,9 @@ func (h *Host) Complete(now protocol.Time, job *Job, completion Completion) {
 		h.recycleJob(job)
 	case job.awaitsAcks():
 		job.phase = phaseAwaitingAcks
-		job.deadline = now.Add(ackTimeout)
-		h.timers.Schedule(&job.timer, job.deadline)
+		h.setJobDeadline(job, now.Add(ackTimeout))
+	case outcome.Cause == protocol.CodeNone && job.needsClientConfirmation(now):
+		h.withholdCompletion(now, job, body)
 	default:
 		h.finishJob(now, job, body)
 		h.recycleJob(job)
@@ -95,6 +96,9 @@ func (h *Host) Complete(now protocol.Time, job *Job, completion Completion) {
 // cancelJob asks the executor to stop a started job. The first cause is final.
 // The outcome waits for Complete, because the leader counts the slot as free from then on.
 func (h *Host) cancelJob(now protocol.Time, job *Job, cause protocol.Code) {
+	if job.phase == phaseWithheld {
+		h.cancelWithheldJob(now, job, cause)
+	}
 	if job.phase != phaseRunning {
 		return
 	}
@@ -121,6 +125,9 @@ func (h *Host) abortJob(now protocol.Time, job *Job, cause protocol.Code) {
 func (h *Host) finishJob(now protocol.Time, job *Job, body []byte) {
 	outcome := &job.outcome
 	outcome.Execution = now.Sub(job.start)
+	if job.withheld != nil {
+		outcome.Execution = job.withheld.completedAt.Sub(job.start)
+	}
 	outcome.Billed = job.isBilled()
 	outcome.Estimated = outcome.Estimated && outcome.Billed
 	h.Counters.Outcomes[outcome.Cause]++

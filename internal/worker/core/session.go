@@ -41,6 +41,9 @@ type Session struct {
 	// probedAt is the time of the latest Ping, or 0 if any frame has followed it. silence is the result of probeGateway.
 	probedAt protocol.Time
 	silence  time.Duration
+	// lastFrameAt is the time of a gateway's latest frame. unconfirmedHandles have completions that wait for the next.
+	lastFrameAt        protocol.Time
+	unconfirmedHandles []uint64
 }
 
 // NewSession returns the state of a new connection.
@@ -86,7 +89,7 @@ func (emptyPayload) Code(*codec.Coder) {}
 
 // HandleGatewayFrame decodes and handles a frame from a gateway. After an error, close the connection.
 func (h *Host) HandleGatewayFrame(now protocol.Time, session *Session, frame protocol.Frame, payload []byte) error {
-	session.probedAt = 0
+	session.probedAt, session.lastFrameAt = 0, now
 	switch frame {
 	case protocol.FrameDispatch:
 		session.decoder = codec.NewDecoder(payload)
@@ -138,5 +141,6 @@ func (h *Host) HandleGatewayFrame(now protocol.Time, session *Session, frame pro
 	default:
 		return ErrUnexpectedFrame
 	}
+	h.confirmGateway(now, session)
 	return nil
 }

@@ -1,0 +1,93 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+// A completion is billed, and only its own gateway can deliver that of a keyless job. So if that gateway or its client
+// may be gone, the completion is withheld: the job frees its slots, but counts as running in every message. No peer has
+// seen an outcome, so a Stop can still fail the job, and a Dispatch can still complete it.
+
+// maxUnconfirmedSilence is the age of a gateway's last frame up to which it counts as alive without a Ping.
+// A shorter job therefore never waits for one.
+const maxUnconfirmedSilence = 250 * time.Millisecond
+
+// withheldCompletion is the state of a job in phaseWithheld.
+type withheldCompletion struct {
+	body        []byte
+	completedAt protocol.Time
+}
+
+// needsClientConfirmation reports whether the job's completion must be withheld.
+func (j *Job) needsClientConfirmation(now protocol.Time) bool {
+	if !j.isKeyless || j.hasKeyedDuplicate || j.departureReason == protocol.StopCancelBilled {
+		return false
+	}
+	return j.departureReason != protocol.StopNone || !slices.ContainsFunc(j.attachments, func(target attachment) bool {
+		return !target.session.isClosed() && now.Sub(target.session.lastFrameAt) <= maxUnconfirmedSilence
+	})
+}
+
+// acceptsClients reports whether the job has started, and a client can still get all its output or cancel it.
+func (j *Job) acceptsClients() bool { return j.phase == phaseRunning || j.phase == phaseWithheld }
+
+func (h *Host) withholdCompletion(now protocol.Time, job *Job, body []byte) {
+	if len(body) <= protocol.OutputBlockBytes { // See Completion.Body.
+		body = slices.Clone(body)
+	}
+	job.phase, job.withheld = phaseWithheld, &withheldCompletion{body: body, completedAt: now}
+	job.Worker.withheld.pushBack(job)
+	for _, target := range job.attachments {
+		target.session.requestConfirmation(target.handle)
+	}
+}
+
+func (h *Host) setJobDeadline(job *Job, deadline protocol.Time) {
+	job.deadline = deadline
+	h.timers.Schedule(&job.timer, deadline)
+}
+
+// requestConfirmation does not use probeGateway, because that would make a StopOrphan fail other jobs earlier.
+func (s *Session) requestConfirmation(handle uint64) {
+	if len(s.unconfirmedHandles) == 0 {
+		s.send(protocol.FramePing, emptyPayload{})
+	}
+	s.unconfirmedHandles = append(s.unconfirmedHandles, handle)
+}
+
+// confirmGateway publishes the completions that waited for a frame on session.
+func (h *Host) confirmGateway(now protocol.Time, session *Session) {
+	for _, handle := range session.unconfirmedHandles {
+		job := h.attached[attachment{session, handle}]
+		if job != nil && job.phase == phaseWithheld && job.departureReason == protocol.StopNone {
+			h.publishCompletion(now, job)
+		}
+	}
+	session.unconfirmedHandles = session.unconfirmedHandles[:0]
+}
+
+func (h *Host) publishCompletion(now protocol.Time, job *Job) {
+	job.Worker.withheld.remove(job)
+	h.finishJob(now, job, job.withheld.body)
+	h.recycleJob(job)
+}
+
+// cancelWithheldJob leaves the outcome to Advance, because the callers of cancelJob still use the job.
+func (h *Host) cancelWithheldJob(now protocol.Time, job *Job, cause protocol.Code) {
+	job.Worker.withheld.remove(job)
+	job.phase, job.outcome.Cause = phaseAwaitingAcks, cause
+	if job.awaitsAcks() {
+		now = now.Add(ackTimeout)
+	}
+	h.setJobDeadline(job, now)
+}
+
+// isHolderConfirmed reports whether a withheld job's ticket has a live holder, which may not reach this worker.
+// The leader drops a dead one within protocol.SessionTimeout.
+func (j *Job) isHolderConfirmed(now protocol.Time, stop *protocol.Stop) bool {
+	return j.phase == phaseWithheld && stop.Reason == protocol.StopNone &&
+		now.Sub(j.withheld.completedAt) > protocol.SessionTimeout
+}

@@ -1,0 +1,101 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
+	"github.com/floorguard/floorguard/internal/worker/core"
+	"github.com/floorguard/floorguard/internal/worker/workertest"
+)
+
+// newWithheldFixture has a keyless job 1 that completed after its gateway had been silent for a second.
+func newWithheldFixture(t *testing.T) *fixture {
+	f := newFixture(core.NewDefaultLimits(), 1, 0)
+	f.sendDispatch(1, withoutKey)
+	f.advanceTime(time.Second)
+	body := []byte("response")
+	f.host.Complete(f.now, f.jobs[1], core.Completion{Body: body})
+	clear(body)
+	require.Empty(t, f.Results)
+	return f
+}
+
+func TestKeylessJobThatCompletesAfterItsGatewayDiedIsNotBilled(t *testing.T) {
+	f := newFixture(core.NewDefaultLimits(), 1, 0)
+	f.sendDispatch(1, withoutKey)
+	f.Session.Close()
+	f.completeJob(1)
+	outcome := f.resolveOrphan(t)
+	require.Equal(t, protocol.CodeGatewayLost, outcome.Cause)
+	require.False(t, outcome.Billed)
+	require.Zero(t, f.host.GetUnfetchedBytes())
+	require.Zero(t, f.host.GetOpenJobCount())
+}
+
+func TestKeylessJobOfASilentGatewayIsNotBilled(t *testing.T) {
+	f := newWithheldFixture(t)
+	f.sendStop(1, protocol.StopNone) // The leader has yet to drop the dead holder.
+	outcome := f.resolveOrphan(t)
+	require.Equal(t, protocol.CodeGatewayLost, outcome.Cause)
+	require.False(t, outcome.Billed)
+}
+
+func TestKeylessStreamThatCompletesAfterItsDepartureIsNotBilled(t *testing.T) {
+	f := newFixture(core.NewDefaultLimits(), 1, 0)
+	f.sendDispatch(1, asKeylessStream)
+	f.sendDeparture(t, 1, protocol.StopCancelUnbilled)
+	f.host.Emit(f.now, f.jobs[1], []byte("a"), core.Tokens{})
+	f.completeJob(1)
+	f.repeatStop(t, f.sendOrphanStop, 4*time.Second, f.Session)
+	outcome := f.resolveOrphan(t)
+	require.Equal(t, protocol.CodeCancelled, outcome.Cause)
+	require.False(t, outcome.Billed)
+	require.Zero(t, f.host.GetUnfetchedBytes())
+}
+
+func TestWithheldCompletionReachesAWaitingClient(t *testing.T) {
+	for _, scenario := range []string{"pong", "slow link", "reconnection", "duplicate", "held at the leader"} {
+		f := newWithheldFixture(t)
+		f.sendDispatch(2)
+		require.Equal(t, []uint64{1, 2}, f.started, "a withheld job has no slot")
+		switch scenario {
+		case "reconnection", "duplicate":
+			f.Session.Close()
+			f.Replies = workertest.NewReplies()
+			f.sendDispatch(1, func(d *protocol.Dispatch) {
+				d.IsKeyless, d.IsAwaited = scenario == "reconnection", scenario == "reconnection"
+			})
+		case "held at the leader":
+			f.repeatStop(t, func() { f.sendStop(1, protocol.StopNone) }, 1500*time.Millisecond, nil)
+		case "slow link":
+			f.advanceTime(10 * time.Second)
+			fallthrough
+		default:
+			require.NoError(t, f.host.HandleGatewayFrame(f.now, f.Session, protocol.FramePong, nil))
+		}
+		require.Equal(t, protocol.Result{Handle: 1, Body: []byte("response"),
+			Outcome: protocol.Outcome{Billed: true, Execution: time.Second}}, f.Results[1], scenario)
+	}
+}
+
+func TestAbortJobsEndsAWithheldJob(t *testing.T) {
+	f := newWithheldFixture(t)
+	f.host.AbortJobs(f.now, f.worker, protocol.CodeWorkerLost)
+	require.Equal(t, protocol.CodeWorkerLost, f.Results[1].Outcome.Cause)
+	require.Zero(t, f.host.GetOpenJobCount())
+}
+
+func TestKeylessJobThatCompletesAsItsGatewayDiesIsNotBilled(t *testing.T) {
+	const reason = "a result that no client can fetch is billed"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		f := newFixture(core.NewDefaultLimits(), 1, 0)
+		f.sendDispatch(1, withoutKey)
+		f.advanceTime(100 * time.Millisecond)
+		f.completeJob(1)
+		require.False(t, f.resolveOrphan(t).Billed, reason)
+	})
+}
