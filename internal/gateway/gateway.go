@@ -378,10 +378,13 @@ func (g *gateway) stop() {
 	now := g.lock()
 	g.unwritten.nextScan = now
 	g.acknowledgeWrites(now)
-	g.machine.Stop(now)
+	g.machine.RefuseRequests(now)
 	g.unlock()
-	g.waitUntil(finalCountsTimeout, func() bool { return g.machine.IsStopped() && g.server.GetConnectionCount() == 0 })
+	g.waitUntil(finalCountsTimeout, func() bool { return g.server.GetConnectionCount() == 0 })
 	g.server.Close()
+	g.machine.Stop(g.lock()) // The final counts must follow the last refusal that a client can get.
+	g.unlock()
+	g.waitUntil(finalCountsTimeout, g.machine.IsStopped)
 }
 
 // waitUntil polls condition under the mutex and reports whether it held within timeout.

@@ -248,10 +248,16 @@ func (m *Machine) takeLateStreams(s *session) (tickets []protocol.DecisionID) {
 	return tickets
 }
 
-// Stop ends every open request with EndUnavailable and sends the final Counts.
+// Stop is RefuseRequests, and sends the final Counts. No later refusal is in any report.
 func (m *Machine) Stop(now time.Duration) {
-	m.setTime(now)
+	m.RefuseRequests(now)
 	m.stopping, m.nextTick = true, now
+}
+
+// RefuseRequests ends every open request, and every later one, with EndUnavailable.
+func (m *Machine) RefuseRequests(now time.Duration) {
+	m.setTime(now)
+	m.refusesRequests = true
 	for _, s := range m.sessions {
 		for s.first != nil {
 			m.releaseAndFail(s.first)

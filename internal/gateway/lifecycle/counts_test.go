@@ -177,3 +177,16 @@ func TestUncountedRefusalsReachAShardThatAStaleCatalogLacked(t *testing.T) {
 		require.Equal(t, expected, spans)
 	}
 }
+
+func TestFinalCountsMarkARefusalOfAStoppingGateway(t *testing.T) {
+	h := newHarness(t, 1, RouteAuto)
+	h.RefuseRequests(h.time)
+	h.runFor(100 * time.Millisecond)
+	refused := h.submit(newRequest(assuredTenant))
+	require.Equal(t, EndUnavailable, refused.EndReason)
+	h.Stop(h.time)
+	h.runFor(50 * time.Millisecond)
+	counts, window := h.takeItems().Counts, refused.Attempt.Arrival.Window()
+	require.True(t, counts[len(counts)-1].Final)
+	require.Equal(t, protocol.WindowSpan{First: window, Last: window}, counts[len(counts)-1].Uncounted)
+}

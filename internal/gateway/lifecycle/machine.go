@@ -99,7 +99,8 @@ type Machine struct {
 
 	nextFlush, nextExpiry, nextLinkTick, nextRenewal time.Duration
 	hasPendingItems                                  bool
-	stopping                                         bool
+	// stopping is set by Stop, and refusesRequests also by RefuseRequests.
+	stopping, refusesRequests bool
 
 	lastHandle uint64
 	requests   handleTable

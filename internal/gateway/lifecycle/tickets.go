@@ -32,7 +32,7 @@ func (m *Machine) Submit(now time.Duration, request *Request) {
 	m.setTime(now)
 	request.ReceivedAt, request.Attempt.Arrival = now, m.clock.Now(now)
 	s := m.findSession(request.Attempt.Tenant)
-	if s == nil || request.Attempt.Arrival == 0 || m.stopping {
+	if s == nil || request.Attempt.Arrival == 0 || m.refusesRequests {
 		if request.Kind == KindExecute {
 			m.RecordUncounted(now)
 		}
