@@ -74,12 +74,3 @@ func TestLongConformingPromptDelaysNoOtherContract(t *testing.T) {
 		})
 	}
 }
-
-func TestWorkerThatStartedOnSaturatedCoresLendsIdleSlots(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "with 24 copies at once on 2 cores", func(t *testing.T) {
-		checkIdleSlotsAreLent(startCluster(t, pool{
-			urls:  []string{serverStarters["vllm"](t).url},
-			slots: serverSlots, capacityRPS: 50, floorRPS: 30, deadline: 300 * time.Millisecond,
-		}))
-	})
-}

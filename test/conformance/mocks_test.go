@@ -1,16 +1,20 @@
 package conformance_test
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
 
 	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/testing/mockserver"
@@ -129,6 +133,28 @@ func TestKeepAliveCommentsReachTheClient(t *testing.T) {
 	result := c.requireCompletion(newUserCall(mockserver.UserKeepAlive, true))
 	assert.Positive(t, result.commentCount)
 	assert.GreaterOrEqual(t, result.firstByte, mockserver.KeepAliveDuration, "the status line waits for the first token")
+}
+
+// The server loses its core for 200 ms at every second stream, for as long as the worker measures it.
+func TestWorkerThatStartedOnSaturatedCoresLendsIdleSlots(t *testing.T) {
+	t.Parallel()
+	mock, _ := startMock(t, mockserver.Config{TokenInterval: time.Millisecond})
+	var streamCount atomic.Int64
+	listener := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body) // The mock refuses an incomplete body.
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		if gjson.GetBytes(body, "max_tokens").Int() > 256 && streamCount.Add(1)%2 == 0 {
+			mock.SetFault(mockserver.FaultHang)
+			time.Sleep(200 * time.Millisecond)
+			mock.SetFault(mockserver.FaultNone)
+		}
+		mock.ServeHTTP(writer, request)
+	}))
+	t.Cleanup(listener.Close)
+	checkIdleSlotsAreLent(startCluster(t, pool{
+		urls: []string{listener.URL}, slots: serverSlots, capacityRPS: 50, floorRPS: 30, deadline: 300 * time.Millisecond,
+	}))
+	require.Greater(t, streamCount.Load(), int64(serverSlots+1), "a trial was stalled")
 }
 
 func TestColdLoadIsNoHang(t *testing.T) {

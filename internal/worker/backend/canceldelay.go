@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -17,16 +18,7 @@ const (
 	// The requests of a measurement outlast it, yet end soon on a server that cannot cancel them.
 	loadStreamTokens = 512
 	loadUnaryTokens  = 256
-	// trialCount is the count of streams that are closed, unless one takes longer than slowCancelDelay.
-	trialCount      = 3
-	slowCancelDelay = 250 * time.Millisecond
-	trialTimeout    = 15 * time.Second
-	// A shorter trial from minStallDelay, which can already stop a pool's lending, is slow if it takes stallTokenCount
-	// tokens' time.
-	minStallDelay   = 50 * time.Millisecond
-	stallTokenCount = 8
-	// maxMeasurementCount bounds the repetitions of a measurement that stalls have disturbed.
-	maxMeasurementCount = 4
+	trialTimeout     = 15 * time.Second
 	// cancelDelayMargin covers the jitter of timers and sockets.
 	cancelDelayMargin = 10 * time.Millisecond
 )
@@ -43,13 +35,8 @@ func (b *Backend) updateCancelDelay(ctx context.Context, p *profile) {
 	if b.checkHalfClose(ctx, p) {
 		halfCloseTimeout = b.config.StallTimeout
 	}
-	var l *load
-	var delay time.Duration
-	var err error
-	for attempt := 1; l == nil || l.mustRepeat; attempt++ {
-		l = &load{backend: b, profile: p, halfCloseTimeout: halfCloseTimeout, started: make(chan *loadRequest)}
-		delay, err = l.measureCancelDelay(ctx, attempt)
-	}
+	m := &measurement{backend: b, profile: p, halfCloseTimeout: halfCloseTimeout}
+	delay, err := m.measureCancelDelay(ctx)
 	if err != nil {
 		b.logger.Warn("cannot measure the cancel delay: set --cancel-delay", "error", err)
 		return
@@ -61,39 +48,81 @@ func (b *Backend) updateCancelDelay(ctx context.Context, p *profile) {
 		prefillTokenTime = b.measureUncancellablePrefill(ctx, p, delay)
 	}
 	b.driver.Update(func(_ protocol.Time, host *core.Host) {
-		b.stopsOnHalfClose = l.halfCloseTimeout > 0
-		// A stall inflates the mean, and a probe takes at least the time of a token.
-		b.worker.MeasuredTokenTime = min(l.tokenTime.getMean(), p.probeTime)
+		b.stopsOnHalfClose = halfCloseTimeout > 0
+		b.worker.MeasuredTokenTime = m.measuredTokenTime
 		host.SetCancelDelay(b.worker, delay)
 		host.SetPrefillTokenTime(b.worker, prefillTokenTime)
 	})
 }
 
-// measureCancelDelay sets mustRepeat if its result may be that of a stall. attempt counts from 1.
-func (l *load) measureCancelDelay(ctx context.Context, attempt int) (time.Duration, error) {
-	b := l.backend
+// measurement is the state that outlasts a load.
+type measurement struct {
+	backend *Backend
+	profile *profile
+	// halfCloseTimeout is that of each message.
+	halfCloseTimeout time.Duration
+	start            time.Time
+	// A server notices a closed stream at its next write, and a closed unary request only if it polls.
+	streamTrials, unaryTrials trialSeries
+	measuredTokenTime         time.Duration
+}
+
+// measureCancelDelay replaces requests one at a time, and returns the longest extra wait of a replacement for its
+// first token. A preempting job would wait as long.
+func (m *measurement) measureCancelDelay(ctx context.Context) (time.Duration, error) {
+	b := m.backend
 	// A stall before the half-close also lets a request run to its end, so a second one must confirm that.
-	if l.halfCloseTimeout == 0 && !l.profile.isLlamaCpp && b.ignoresUnaryClose(ctx, l.profile) {
-		if b.ignoresUnaryClose(ctx, l.profile) {
+	if m.halfCloseTimeout == 0 && !m.profile.isLlamaCpp && b.ignoresUnaryClose(ctx, m.profile) {
+		if b.ignoresUnaryClose(ctx, m.profile) {
 			return cancelNever, ctx.Err()
 		}
 	}
+	m.start = time.Now()
+	m.streamTrials.remainingCount = trialCount
+	if !m.profile.isLlamaCpp {
+		m.unaryTrials.remainingCount = 1
+	}
+	for m.getOpenSeries() != nil {
+		if err := m.runLoad(ctx); err != nil {
+			return 0, err
+		}
+	}
+	if m.streamTrials.delay == cancelNever || m.unaryTrials.delay == cancelNever {
+		return cancelNever, nil
+	}
+	return (max(m.streamTrials.delay, m.unaryTrials.delay) + cancelDelayMargin).Round(time.Millisecond), nil
+}
+
+// getOpenSeries returns the series of the next trial, or nil at the end of the measurement.
+func (m *measurement) getOpenSeries() *trialSeries {
+	switch {
+	case !m.streamTrials.isComplete():
+		return &m.streamTrials
+	case m.streamTrials.delay != cancelNever && !m.unaryTrials.isComplete():
+		return &m.unaryTrials
+	}
+	return nil
+}
+
+// runLoad fills an idle server and runs trials. If more are needed, it leaves the server idle.
+func (m *measurement) runLoad(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
-	l.ended = ctx.Done()
+	l := &load{measurement: m, started: make(chan *loadRequest), ended: ctx.Done()}
 	defer l.requests.Wait()
 	defer cancel()
 
+	l.schedulingDelays.reset(time.Now(), minSchedulingDelay)
+	l.requests.Go(func() {
+		for sleep(ctx, time.Millisecond) {
+			l.schedulingDelays.endInterval()
+		}
+	})
 	if err := l.fillSlots(ctx); err != nil {
-		return 0, err
+		return err
 	}
-	delay := l.runTrials(ctx)
-	maxAttempts := maxMeasurementCount
-	if l.concurrency == 1 {
-		maxAttempts = 2 // Without a second stream, every slow trial is silent.
-	}
-	// The next measurement needs an idle server. A closed request that still runs ends before its replacement.
-	l.mustRepeat = l.hasSilentTrial && attempt < maxAttempts && l.waitForRequests(ctx, b.config.LoadTimeout)
-	return delay, ctx.Err()
+	l.runTrials(ctx)
+	m.measuredTokenTime = l.getTokenTime()
+	return ctx.Err()
 }
 
 // fillSlots starts a stream for each slot, and sets serverSlots.
@@ -138,39 +167,55 @@ func (l *load) countOpenStreams() (count int) {
 	return count
 }
 
-// runTrials replaces requests one at a time, and returns the longest extra wait of a replacement for its
-// first token. A preempting job would wait as long.
-func (l *load) runTrials(ctx context.Context) time.Duration {
-	var longest time.Duration
-	for trial := 0; trial < trialCount && longest < slowCancelDelay; trial++ {
-		delay := l.replaceRequest(ctx, l.popRequest())
-		if delay == cancelNever {
-			return cancelNever
+// runTrials returns at the end of the measurement, or when a discarded trial cannot be repeated on a full server.
+func (l *load) runTrials(ctx context.Context) {
+	var discarded *trial
+	for series := l.getOpenSeries(); series != nil && ctx.Err() == nil; series = l.getOpenSeries() {
+		var result trial
+		if discarded == nil || l.isServerFull() {
+			result = l.runTrial(ctx, series == &l.streamTrials)
 		}
-		longest = max(longest, delay)
-	}
-	if !l.profile.isLlamaCpp {
-		// A server notices a closed stream at its next write, and a closed unary request only if it polls.
-		l.popRequest().close()
-		sleep(ctx, longest+cancelDelayMargin)
-		unary := l.startRequest(ctx, false)
-		sleep(ctx, l.firstTokenTime+cancelDelayMargin)
-		delay := l.replaceRequest(ctx, unary)
-		if delay == cancelNever {
-			return cancelNever
+		// The end of a stream may be reported after the first token in its slot.
+		if discarded != nil && sleep(ctx, cancelDelayMargin) && !l.isServerFull() {
+			// A closed request that still runs ends before its replacement.
+			if !l.waitForRequests(ctx, l.backend.config.LoadTimeout) {
+				series.countTrial(*discarded)
+				l.streamTrials.remainingCount, l.unaryTrials.remainingCount = 0, 0
+			}
+			return
 		}
-		longest = max(longest, delay)
+		if !series.recordTrial(result, time.Since(l.start)) {
+			discarded = &result
+		}
 	}
-	return (longest + cancelDelayMargin).Round(time.Millisecond)
 }
 
-// load is the requests of one measurement.
+// isServerFull reports whether no stream has ended. A replacement could otherwise take that stream's slot.
+func (l *load) isServerFull() bool {
+	return l.countOpenStreams() >= l.concurrency
+}
+
+func (l *load) runTrial(ctx context.Context, isStream bool) trial {
+	request := l.popRequest()
+	if !isStream {
+		request.close()
+		sleep(ctx, l.streamTrials.delay+cancelDelayMargin)
+		request = l.startRequest(ctx, false)
+		// A request that a stall keeps from starting before its close would look like a fast cancellation.
+		longestStall := max(l.streamTrials.longestStall, l.unaryTrials.longestStall)
+		stallTime := min(longestStall, slowCancelDelay, l.getTokenTime()*loadUnaryTokens/4)
+		sleep(ctx, l.firstTokenTime+cancelDelayMargin+stallTime)
+	}
+	return l.replaceRequest(ctx, request)
+}
+
+// getTokenTime bounds the mean, which a stall inflates, by the time of a probe.
+func (l *load) getTokenTime() time.Duration { return min(l.tokenTime.getMean(), l.profile.probeTime) }
+
+// load is the requests that fill the server once, and their replacements.
 type load struct {
-	backend  *Backend
-	profile  *profile
+	*measurement
 	requests sync.WaitGroup
-	// halfCloseTimeout is that of each message.
-	halfCloseTimeout time.Duration
 	// started receives each stream at its first token, or at its end if it has none.
 	started chan *loadRequest
 	running []*loadRequest
@@ -183,10 +228,8 @@ type load struct {
 	concurrency int
 	// requestEnds has a channel for each request, which is closed at the end of its exchange.
 	requestEnds []chan struct{}
-	silence     silenceTimer
-	// hasSilentTrial says that no stream had a token for half of a slow trial, as in a stall of the agent or the server.
-	hasSilentTrial bool
-	mustRepeat     bool
+	// silences has the intervals between the tokens of a trial, and schedulingDelays those of a timer during the load.
+	silences, schedulingDelays stallTimer
 }
 
 // tokenTimer keeps the mean time between tokens of the stream with the most tokens. A new stream's first
@@ -209,28 +252,6 @@ func (t *tokenTimer) getMean() time.Duration {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.mean
-}
-
-// silenceTimer measures the longest interval without a token.
-type silenceTimer struct {
-	mutex     sync.Mutex
-	lastToken time.Time
-	longest   time.Duration
-}
-
-func (s *silenceTimer) reset(now time.Time) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.lastToken, s.longest = now, 0
-}
-
-// endInterval ends the current interval, and returns the longest since reset.
-func (s *silenceTimer) endInterval() time.Duration {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	now := time.Now()
-	s.lastToken, s.longest = now, max(s.longest, now.Sub(s.lastToken))
-	return s.longest
 }
 
 type loadRequest struct {
@@ -298,7 +319,7 @@ func (l *load) newScanner(reportStart func()) *eventScanner {
 		d, err := parseDocument(data)
 		_, estimate, _ := readChoice(d.choices.Get("0"))
 		if estimate > 0 {
-			l.silence.endInterval()
+			l.silences.endInterval()
 		}
 		switch {
 		case estimate == 0:
@@ -344,25 +365,26 @@ func (l *load) popRequest() *loadRequest {
 	return request
 }
 
-// replaceRequest closes a request, starts a stream, and returns how long that waited for the slot.
-func (l *load) replaceRequest(ctx context.Context, closed *loadRequest) time.Duration {
-	slowDelay := min(max(minStallDelay, stallTokenCount*l.tokenTime.getMean()), slowCancelDelay)
+// replaceRequest closes a request, starts a stream, and measures how long that waits for the slot.
+func (l *load) replaceRequest(ctx context.Context, closed *loadRequest) trial {
+	tokenTime := cmp.Or(l.getTokenTime(), l.profile.probeTime)
 	start := time.Now()
-	l.silence.reset(start)
+	l.silences.reset(start, max(cancelDelayMargin, stallIntervalFactor*tokenTime))
 	closed.close()
 	l.startRequest(ctx, true)
 	hasToken := l.waitForToken(ctx, trialTimeout)
 	delay := max(time.Since(start)-l.firstTokenTime, 0)
-	if delay >= slowDelay && l.silence.endInterval() >= delay/2 {
-		l.hasSilentTrial = true
-	}
-	if !hasToken {
-		return cancelNever
-	}
 	fullDuration := l.tokenTime.getMean() * time.Duration(closed.maxTokens)
-	if delay > max(slowCancelDelay, fullDuration/2) {
-		// The slot came from the end of a request, and not from the cancellation.
-		return cancelNever
+	silence, _ := l.silences.endInterval()
+	schedulingDelay, loadTime := l.schedulingDelays.endInterval()
+	// Without a second stream, every slow trial is silent.
+	hasStall := l.concurrency > 1 && silence >= delay/2 || schedulingDelay >= loadTime/saturationDivisor
+	return trial{
+		delay: delay,
+		// After that long, the slot came from the end of a request.
+		isIgnored:    !hasToken || delay > max(slowCancelDelay, fullDuration/2),
+		isSlow:       delay >= min(max(minStallDelay, stallTokenCount*tokenTime), slowCancelDelay),
+		isStalled:    delay >= minStallDelay && hasStall,
+		mayHideStall: delay < maxThreadStall || l.concurrency == 1,
 	}
-	return delay
 }
