@@ -7,4 +7,6 @@
 - **Cost.** A build of llama.cpp that converts tools despite `tool_choice: "none"` is not protected from them.
 - **Test.** `TestLlamaCppGetsHarmlessInputsThatResembleFatalOnes`, `TestIntegerWithOneBoundOfTenToTheFifteenthIsServed`.
 - **Unchanged.** `xtc_threshold: 0` and `typical_p: -1` stay refused beside callable tools. They [crash the server under a grammar](bug-sampling-field-crashes-model-server.md), and the worker cannot know whether the model will start a call.
-- **Open.** `^([a-z]{1,30} ?){1,100}$` exceeds the ambiguity limit, although llama.cpp served 100 tokens of it in 0.8 s. That time is spent on the thread of all slots, and a higher limit would also admit patterns that stall it. No finer estimate was built. Expected to fail: `TestLlamaCppGetsAPatternForOneHundredWords`.
+- **Lists of words.** `^([a-z]{1,30} ?){1,100}$` exceeded the ambiguity limit, and 400 tokens of it take llama.cpp 6.5 s on the thread of all slots. The worker now sends an equivalent pattern,
+  in which a word ends only at a separator or its greatest length: 0.08 s. Tests: `TestLlamaCppGetsAPatternForOneHundredWords`, `TestGreedyWordListMatchesTheSameTexts`.
+- **Open.** That equivalence fails for words with a minimum length, and other ambiguous patterns also stay refused. Expected to fail: `TestLlamaCppGetsAPatternForWordsOfAMinimumLength`.

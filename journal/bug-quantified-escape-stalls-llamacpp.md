@@ -6,4 +6,4 @@
 - **Fix.** The check repeats the whole literal there too.
 - **Cost.** `(a\.?)*` is refused, because the server repeats a possibly empty term for it.
 - **Test.** `TestQuantifierAfterAnEscapeRepeatsTheWholeLiteral`.
-- **Open.** A pattern that passes is forwarded unchanged, so the output follows the server's reading and can violate it. No rewrite of patterns was built. Expected to fail: `TestOutputOfLlamaCppMatchesAPatternWithAQuantifiedEscape`.
+- **Later.** Such patterns are [rewritten](bug-output-violates-its-pattern.md) before the check, and served.

@@ -23,10 +23,13 @@ func (o *jsonObject) checkFatalInputs(p *profile, endpoint protocol.Endpoint) er
 	if err := o.checkLlamaCppInputs(p, endpoint); err != nil {
 		return err
 	}
+	o.rewritePatterns("response_format", true)
+	o.rewritePatterns("json_schema", true)
 	checker := schemaChecker{isLlamaCpp: true}
 	checker.checkNestedSchemas(gjson.Parse(o.getField("response_format")), 1)
 	checker.checkSchema(gjson.Parse(o.getField("json_schema")))
 	if o.hasConstrainedOutput() { // Otherwise the tools are only text in the prompt.
+		o.rewritePatterns("tools", true)
 		for _, tool := range gjson.Parse(o.getField("tools")).ForEach {
 			checker.checkNestedSchemas(tool, 1)
 		}

@@ -156,13 +156,13 @@ func TestOllamaGetsNoSchemaWhoseGrammarItCannotParse(t *testing.T) {
 	}
 	for _, pattern := range []string{
 		`^\d{5}$`, `^\w+$`, `^[a-z\s]+$`, `^[a-z\-]+$`, `^[a-z\.]+$`, `^https?:\/\/.+$`, `^a\-$`, `^[\^]$`, `^(?:a|b)$`,
-		`^(?=a)a$`, `^\x4$`, `^\x41+$`, `^a{2001}$`, `^a{2001,}$`, `^a{1,2001}$`,
+		`^(?=a)a$`, `^\x4$`, `^a{2001}$`, `^a{2001,}$`, `^a{1,2001}$`,
 	} {
 		assert.Error(t, checkField(formatPatternField(pattern)), pattern)
 	}
 	for _, pattern := range []string{
 		`^[0-9]{5}$`, `^a\.b$`, `^a\\d$`, `^[\\\]\[\n\t\"]$`, `^\x41\u0041$`, `^[\x41]+$`, `^\U00000041$`, `^a\n+$`,
-		`^a{2000}$`, `^a{0,2000}$`, `^a{1999,}$`, `^(a{50}){50}$`, `^a+?$`, `^é+$`, `^\(?a$`, `^[(?]$`,
+		`^a{2000}$`, `^a{0,2000}$`, `^a{1999,}$`, `^(a{50}){50}$`, `^a+?$`, `^é+$`, `^\(?a$`, `^[(?]$`, `^\x41+$`,
 	} {
 		assert.NoError(t, checkField(formatPatternField(pattern)), pattern)
 	}

@@ -200,24 +200,24 @@ func TestPreemptibleUnaryChatWithToolsKeepsItsLogprobs(t *testing.T) {
 	})
 }
 
-func TestLlamaCppGetsAPatternForOneHundredWords(t *testing.T) {
+func TestLlamaCppGetsAPatternForWordsOfAMinimumLength(t *testing.T) {
 	const reason = "a pattern that the server can serve is refused"
 	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
 		checker := schemaChecker{isLlamaCpp: true}
-		require.NoError(t, checker.checkPattern(`^([a-z]{1,30} ?){1,100}$`), reason)
+		require.NoError(t, checker.checkPattern(rewritePattern(`^([a-z]{2,30} ?){1,100}$`, true)), reason)
 	})
 }
 
-func TestOutputOfLlamaCppMatchesAPatternWithAQuantifiedEscape(t *testing.T) {
+func TestOutputOfLlamaCppMatchesAPatternWithAnAssertion(t *testing.T) {
 	t.Parallel()
-	const reason = "the output lacks the literal before the escape"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		config, _ := startLlamaServer(t)
-		f := startFixture(t, config, 2, time.Second)
-		// Token 37 is the quotation mark.
-		const body = `{"prompt":"a","max_tokens":8,"logit_bias":{"37":100},"json_schema":{"pattern":"^xyz\\.?$"}}`
-		result, _ := f.waitForResult(f.submitRequest(protocol.EndpointCompletions, body))
-		require.True(t, result.Outcome.Billed)
-		require.Contains(t, string(result.Body), `\"xyz`, reason)
-	})
+	const reason = "the output violates its pattern"
+	for name, pattern := range map[string]string{"lookahead": `^(?=x)x?$`, "boundary": `^x\b$`} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+				config, _ := startLlamaServer(t)
+				output := generateForPattern(startFixture(t, config, 2, time.Second), pattern, 100, 8)
+				require.Equal(t, "x", gjson.Parse(output).Str, reason)
+			})
+		})
+	}
 }

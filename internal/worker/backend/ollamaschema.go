@@ -32,6 +32,7 @@ func (o *jsonObject) checkOllamaFormat() error {
 	if !o.hasValue("response_format") {
 		return nil
 	}
+	o.rewritePatterns("response_format", false)
 	// Ollama uses this decoder, which matches keys in any letter case and merges repeated ones.
 	var format struct {
 		Type       string `json:"type"`

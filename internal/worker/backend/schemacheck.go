@@ -40,6 +40,9 @@ var (
 	containerKeywords = buildSet("properties allOf anyOf oneOf")
 )
 
+var errAmbiguousPattern = errors.New(
+	"it can match one text in too many ways: lower its counts, or separate its repeated terms")
+
 // schemaChecker finds the JSON schemas on which llama.cpp's conversion to a grammar crashes or never ends.
 type schemaChecker struct {
 	// isLlamaCpp allows what that server is known to survive, and Ollama's older converter is not.
@@ -256,6 +259,11 @@ func scanPattern(pattern string) error {
 	groups := []patternGroup{newPatternGroup(patternTerm{})}
 	for previousToken := ""; len(pattern) > 0; {
 		group := &groups[len(groups)-1]
+		if term, length := scanGreedyWordList(pattern); length > 0 {
+			group.addTerm(term)
+			previousToken, pattern = ")", pattern[length:]
+			continue
+		}
 		length := measurePatternToken(pattern)
 		if length == 0 {
 			return fmt.Errorf("it has an unmatched %q", pattern[0])
@@ -306,7 +314,7 @@ func scanPattern(pattern string) error {
 		groups[len(groups)-2].addTerm(groups[len(groups)-1].buildTerm())
 	}
 	if groups[0].buildTerm().ambiguousCount > maxAmbiguousTransitions {
-		return errors.New("it can match one text in too many ways: lower its counts, or separate its repeated terms")
+		return errAmbiguousPattern
 	}
 	return nil
 }

@@ -1,0 +1,81 @@
+package backend
+
+import (
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+// generateForPattern returns the output of llama.cpp with a bias for token 37, the quotation mark.
+func generateForPattern(f *fixture, pattern string, quoteBias, maxTokens int) string {
+	result, _ := f.waitForResult(f.submitRequest(protocol.EndpointCompletions, fmt.Sprintf(
+		`{"prompt":"a","max_tokens":%d,"logit_bias":{"37":%d},"json_schema":{"pattern":%q}}`, maxTokens, quoteBias, pattern)))
+	assert.True(f.t, result.Outcome.Billed, "%s: %s", pattern, result.Body)
+	return gjson.GetBytes(result.Body, "choices.0.text").Str
+}
+
+func TestOutputOfLlamaCppMatchesAPatternWithAQuantifiedEscape(t *testing.T) {
+	t.Parallel()
+	config, _ := startLlamaServer(t)
+	f := startFixture(t, config, 2, time.Second)
+	for _, pattern := range []string{
+		`^xyz\.?$`, `^xy\+{2}$`, `^x"?$`, `^x(a\.?)*$`, `^xé?$`, `^xé{2}$`, `^x\x41{2}$`, `^xa+?$`, `^x[a-c]{2,3}?$`,
+		`^a$|^b$`, `^\d{3}\-\d{2}\/?$`, `^\w\s\S\D\W$`, `^[\w.\-]{3}@[\d-z]{2}$`, `^[\s\S]{3}$`, `^[^\s"\\]{3}$`,
+	} {
+		assert.Regexp(t, pattern, gjson.Parse(generateForPattern(f, pattern, 100, 40)).Str)
+	}
+}
+
+func TestLlamaCppGetsAPatternForOneHundredWords(t *testing.T) {
+	t.Parallel()
+	config, _ := startLlamaServer(t)
+	f := startFixture(t, config, 2, time.Second)
+	for _, pattern := range []string{
+		`^([a-z]{1,30} ?){1,100}$`, `^([a-z0-9-]{1,63}\.?){1,127}$`, `^A: (?:\w{1,30},?){0,100}[.]?$`,
+	} {
+		output := strings.TrimPrefix(generateForPattern(f, pattern, -100, 400), `"`)
+		assert.Regexp(t, regexp.MustCompile(`\{[01],\d+\}`).ReplaceAllString(pattern, "+"), output)
+		assert.GreaterOrEqual(t, len(output), 399, pattern)
+	}
+}
+
+func TestGreedyWordListMatchesTheSameTexts(t *testing.T) {
+	letters := strings.NewReplacer("0", "a", "1", " ")
+	for _, pattern := range []string{`(a{1,3} ?){1,3}`, `(a{1,2} ?){0,4}`, `(a{1,1} ?){1,1}`, `a?(a{1,4} ?){1,2} a`} {
+		rewritten := rewriteWordLists(pattern)
+		require.NotEqual(t, pattern, rewritten)
+		expected, actual := regexp.MustCompile("^"+pattern+"$"), regexp.MustCompile("^"+rewritten+"$")
+		for bits := int64(1); bits < 1<<15; bits++ {
+			text := letters.Replace(strconv.FormatInt(bits, 2)[1:])
+			require.Equal(t, expected.MatchString(text), actual.MatchString(text), "%s: %q", pattern, text)
+		}
+	}
+}
+
+func TestWordListThatStaysAmbiguousIsRefused(t *testing.T) {
+	for _, pattern := range []string{
+		`^([a-z ]{1,30} ?){1,100}$`, `^.*([a-z]{1,30} ?){1,100}$`, `^(([a-z]{1,30} ?){1,100}){1,9}$`,
+		`^(([a-z]{1,30} |[a-z]{1}){0,99}[a-z]{1,30} ?)$`,
+	} {
+		checker := schemaChecker{isLlamaCpp: true}
+		require.ErrorIs(t, checker.checkPattern(rewritePattern(pattern, true)), errAmbiguousPattern, pattern)
+	}
+}
+
+func TestOnlyThePatternsOfSchemasAreRewritten(t *testing.T) {
+	const format = `[{"maximum":1e999, "properties":{"z":{"pattern":%[1]q},"const":{"items":[{"pattern":%[1]q}]},` +
+		`"properties":{"const":{"pattern":"^a+?$"}},"pattern":{"enum":[{"pattern":"^a+?$"}],"title":"^a+?$"}},` +
+		`"$defs":{"default":{"pattern":%[1]q},"a":{"pattern":"^a\\p{L}[+-\\]](?=\\d+?)$"},"b":{"pattern":"a+?"}}}]`
+	fields := jsonObject{{"tools", fmt.Sprintf(format, `^a+?$`)}}
+	fields.rewritePatterns("tools", true)
+	require.Equal(t, fmt.Sprintf(format, `^a+$`), fields.getField("tools"))
+}
