@@ -16,6 +16,8 @@
   none then differed from the server's in its text, but 58 of 400 chats and 69 of 600 text completions failed, 50 of the latter with their own `logprobs`, whose candidates ignore a grammar.
   At temperature 0 every retry failed too. An independent tester (a model) of that change showed that any `stop` also failed a request that was cut within a tool call or a character.
   0.3.0 answered all of these, and a valid request that always fails is worse than a truncated output that is a few characters shorter.
+- **Not built.** The worker cannot apply a chat's stop strings itself. For the output `<think>\nab\n</think>\n\ncd`, the server stopped at `</think>` and at `\n\n`, but no event of its stream had either text.
+  With `verbose`, `return_tokens` and `n_probs` together, the last event showed no withheld token, of a stop string or of an incomplete character.
 - **Open.** A chat lacks that text, as does a text completion whose sampled token is not among the candidates. Only a unary request returns it, and the server does not stop one, so it could not be preempted.
 - **Test.** `TestPreemptibleUnaryResponseOfLlamaCppKeepsItsEnd`, `TestUnaryRequestThatIsCutWithinAStopStringCompletes`. Expected to fail: `TestPreemptibleUnaryChatOfLlamaCppKeepsItsEnd`.
 
