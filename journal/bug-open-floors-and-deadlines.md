@@ -5,7 +5,7 @@
 
 | Test | Cause | Seen to fail as a Go test |
 |---|---|---|
-| `TestMovedTenantOutlivesItsFormerShard` | Request IDs stay on the former shard, which must vouch that a new one is unused | Yes |
+| `TestMovedTenantOutlivesItsFormerShard` | Request IDs stay on the former shard, one of whose replicas must vouch that a new one is unused (`bug-moved-tenant-needs-former-majority.md`) | Yes |
 | `TestGatewayThatCannotReceiveUsesNoFloor` | The guard cannot know that its answer was lost (`floors-at-the-gateway.md`) | Yes: 380 of 400 |
 | `TestRepeatedLeaderPausesDelayNoRequest` | The failure timeout adapts to pauses (`leader-failure.md`) | Yes: 2 of 3 runs |
 | `TestOverloadedShardKeepsItsFloors`, `TestStarvedGatewayKeepsItsFloors` | One thread does the work, and it has too little time (`bug-overloaded-shard.md`, `peak-runs.md`, `packet-loss.md`) | Yes |

@@ -109,6 +109,11 @@ func (g *gateway) readGuardFrames(guard *lifecycle.Guard, conn *transport.Conn) 
 	var pong protocol.Pong
 	return g.readFrames(conn, func(now time.Duration, frame protocol.Frame, payload []byte) (err error) {
 		switch frame {
+		case protocol.FrameRedirectReply:
+			var redirects protocol.RedirectReply
+			if err = codec.Decode(payload, &redirects); err == nil {
+				g.machine.HandleRedirectReply(now, &redirects)
+			}
 		case protocol.FrameShardReply:
 			if err = codec.Decode(payload, &reply); err == nil {
 				g.prefetchUpdates(reply.Updates)

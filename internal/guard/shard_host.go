@@ -51,7 +51,8 @@ type shardHost struct {
 	nextArchiveHandover time.Duration // owned by superviseReplicas
 	// failedRecheckCount counts the consecutive failures to read an unreadable archive.
 	failedRecheckCount atomic.Int32
-	// stopScrub ends scrubArchive and recheckArchive, and waits for them.
+	redirectRequests   chan *protocol.RedirectRequest
+	// stopScrub ends scrubArchive and recheckArchive, and waits for them. It also ends serveRedirects.
 	stopScrub func()
 }
 
@@ -83,6 +84,9 @@ func newShardHost(node *Node, id protocol.ShardID) (*shardHost, error) {
 	var scrub sync.WaitGroup
 	scrub.Go(func() { host.scrubArchive(ctx) })
 	scrub.Go(func() { host.recheckArchive(ctx) })
+	host.redirectRequests = make(chan *protocol.RedirectRequest, maxQueuedRedirectRequests)
+	// It may wait for an Apply that is blocked until the archive closes, so stopScrub must not wait for it.
+	go host.serveRedirects(ctx)
 	host.stopScrub = func() { cancel(); scrub.Wait() }
 	return host, nil
 }

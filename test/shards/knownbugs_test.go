@@ -33,7 +33,7 @@ func TestMovedTenantOutlivesItsFormerShard(t *testing.T) {
 		require.NoError(t, c.admin.MoveTenant(t.Context(), tenant, former.ID))
 		require.Equal(t, http.StatusAccepted, c.submitAsync(tenant, uuid.NewString(), shortTokens).statusCode)
 		require.NoError(t, c.admin.MoveTenant(t.Context(), tenant, c.findShardWithout(status, former.Leader).ID))
-		for _, replica := range former.Replicas[:2] {
+		for _, replica := range former.Replicas {
 			require.NoError(t, c.KillNode(replica.Name))
 		}
 		require.Equal(t, http.StatusAccepted, c.submitAsync(tenant, uuid.NewString(), shortTokens).statusCode)

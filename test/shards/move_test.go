@@ -169,3 +169,38 @@ func TestKeylessAndTimestampedRequestsOutliveTheFormerShard(t *testing.T) {
 	time.Sleep(time.Second) // The next window has an unused floor.
 	require.Equal(t, http.StatusAccepted, c.submitAsync(tenant, uuid.Must(uuid.NewV7()).String(), shortTokens).statusCode)
 }
+
+func TestOneReplicaOfAFormerShardRedirectsOnlyUnknownKeys(t *testing.T) {
+	c := startCluster(t, 9, 3, 2)
+	tenant := c.applyFloors(10)[0]
+	status := c.waitForStatus(isHealthy)
+	former := c.findShardWithout(status, status.Control.Leader)
+	target := c.findShardWithout(status, former.Leader)
+	require.NoError(t, c.admin.MoveTenant(t.Context(), tenant, former.ID))
+	original := c.submitAsync(tenant, "old", shortTokens)
+	require.Equal(t, http.StatusAccepted, original.statusCode)
+	require.NoError(t, c.admin.MoveTenant(t.Context(), tenant, target.ID))
+	survivor := c.waitForStatus(isHealthy).Shards[former.ID].Leader // It has applied the move.
+	var killed []string
+	for _, replica := range former.Replicas {
+		if replica.Name != survivor {
+			require.NoError(t, c.KillNode(replica.Name))
+			killed = append(killed, replica.Name)
+		}
+	}
+
+	assert.Equal(t, http.StatusServiceUnavailable, c.submitAsync(tenant, "old", shortTokens).statusCode)
+	ticket := c.submitAsync(tenant, "new", shortTokens).Ticket
+	require.Regexp(t, fmt.Sprintf("^%d-", target.ID), ticket)
+	assert.Equal(t, ticket, c.submitAsync(tenant, "new", shortTokens).Ticket)
+	assert.Equal(t, answer{statusCode: http.StatusOK, Ticket: ticket, State: "completed"},
+		c.callGateway(tenant, http.MethodGet, "/v1/requests/new?wait=30s", "", http.Header{}))
+
+	require.NoError(t, c.RestartNode(killed[0]))
+	var retry answer
+	require.Eventually(t, func() bool {
+		retry = c.submitAsync(tenant, "old", shortTokens)
+		return retry.statusCode != http.StatusServiceUnavailable
+	}, waitTimeout, pollInterval)
+	assert.Equal(t, original.Ticket, retry.Ticket)
+}

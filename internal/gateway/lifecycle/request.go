@@ -121,6 +121,8 @@ type Request struct {
 	abandonedAt protocol.Time
 	// stop is the reason of the cancelling Release, or StopNone.
 	stop protocol.StopReason
+	// nextReplicaQueryAt is the earliest time of the next protocol.RedirectQuery.
+	nextReplicaQueryAt time.Duration
 	// deadline ends phaseParked, phaseUndecided and phasePolling.
 	deadline time.Duration
 	// minExpiryUptime must also have passed to end phaseParked or phaseUndecided.

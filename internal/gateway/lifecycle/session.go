@@ -55,6 +55,8 @@ type session struct {
 	oldestUndecided *Request
 	// timedReports has the sampled requests whose reports wait for the next batch.
 	timedReports []*Timing
+	// replicaQueries are sent at the end of this tick.
+	replicaQueries []protocol.RedirectQuery
 }
 
 // pendingItems wait for the next batch. Requests are held by pointer, so that
@@ -312,7 +314,7 @@ func (m *Machine) addRequestsToBatch(s *session, list *[]*Request, room *int) {
 	requests := takeItems(list, room)
 	for _, request := range requests {
 		switch {
-		case request.phase != phaseUndecided:
+		case request.phase != phaseUndecided || request.session != s: // A replica may have redirected it.
 		case request.lookup == lookupPending:
 			m.batch.Queries = append(m.batch.Queries, request.newKeyQuery())
 		default:

@@ -49,6 +49,7 @@ func (m *Machine) runTick() {
 		m.Workers.tickLinks()
 	}
 	for _, s := range m.sessions {
+		m.sendReplicaQueries(s)
 		m.tickSession(s)
 	}
 	m.nextTick = m.now + m.getTickInterval()

@@ -355,6 +355,7 @@ func (m *Machine) tickUndecided(request *Request) {
 	} else if request.phase == phaseParked && m.isFresh() {
 		m.startRequest(request)
 	}
+	m.queueReplicaQuery(request)
 }
 
 func (m *Machine) tickWaiting(request *Request) {

@@ -14,8 +14,14 @@ import (
 
 // allowedFrames is what each role may send to a guard.
 var allowedFrames = map[pki.Role][]protocol.Frame{
-	pki.RoleGateway: {protocol.FrameShardRequest, protocol.FramePing, protocol.FrameSubscribe, protocol.FrameUnsubscribe},
-	pki.RoleWorker:  {protocol.FrameHeartbeats, protocol.FramePing, protocol.FrameStopReply},
+	pki.RoleGateway: {
+		protocol.FrameShardRequest,
+		protocol.FrameRedirectRequest,
+		protocol.FramePing,
+		protocol.FrameSubscribe,
+		protocol.FrameUnsubscribe,
+	},
+	pki.RoleWorker: {protocol.FrameHeartbeats, protocol.FramePing, protocol.FrameStopReply},
 	pki.RoleGuard: {
 		protocol.FrameRaft,
 		protocol.FrameRelayed,
@@ -55,6 +61,8 @@ type ServerProcess interface {
 	DeliverRelayedRaftMessage(from protocol.MemberID, message *RaftMessage)
 	// DiscardRequests empties the input queue of the shard's local replica, if there is one.
 	DiscardRequests(id protocol.ShardID)
+	// EnqueueRedirectRequest passes request to the shard's local replica, if there is one.
+	EnqueueRedirectRequest(request *protocol.RedirectRequest)
 }
 
 // RaftMessage is the payload of protocol.FrameRaft.
@@ -225,6 +233,9 @@ func (s *Server[C]) HandleFrame(from *Connection[C], frame protocol.Frame, paylo
 	case frame == protocol.FrameUnsubscribe:
 		s.Catalog.Unsubscribe(from.conn)
 		return nil
+	case frame == protocol.FrameRedirectRequest:
+		from.client.replyRoute.Store(from)
+		return HandleMessage(payload, s.process.EnqueueRedirectRequest)
 	case from.client != nil:
 		if from.client.replyRoute.Load() != from {
 			from.client.replyRoute.Store(from)

@@ -40,6 +40,8 @@ const (
 	FrameBodyBlock       // BodyBlock
 	FrameBodyAck         // empty: the answer to a BodyBlock
 	FrameRelayed         // routing.RelayedFrame: between two guards, through a third
+	FrameRedirectRequest // RedirectRequest
+	FrameRedirectReply   // RedirectReply
 )
 
 // GuardList tells a worker the cluster's current guards.

@@ -2,7 +2,7 @@ package protocol
 
 import "github.com/floorguard/floorguard/internal/net/codec"
 
-// Redirect is what the former owners of a moved tenant have found for one attempt or query. Only a shard leader
+// Redirect is what the former owners of a moved tenant have found for one attempt or query. Only a guard
 // creates one, and the gateway passes it unchanged to the shard that the Update names. The zero value states nothing.
 type Redirect struct {
 	// Sequence says that each of the tenant's owners with a lower sequence number is sealed, and that the

@@ -60,6 +60,10 @@ func (g *gateway) MaintainGuard(target *lifecycle.Guard) {
 					g.overrideFanIn(now, reply)
 					g.observeRedirects(reply)
 					g.lifecycle.HandleReply(now, reply)
+				case protocol.FrameRedirectReply:
+					reply := decode[protocol.RedirectReply](payload)
+					g.result.ReplicaRedirects += len(reply.Answers)
+					g.lifecycle.HandleRedirectReply(now, reply)
 				case protocol.FramePong:
 					g.lifecycle.Guards.HandlePong(now, target, decode[protocol.Pong](payload))
 				default:

@@ -46,6 +46,15 @@ func (g *guard) DiscardRequests(id protocol.ShardID) {
 	}
 }
 
+func (g *guard) EnqueueRedirectRequest(request *protocol.RedirectRequest) {
+	client, isConnected := g.GetReplyRoute(pki.RoleGateway, request.Gateway)
+	if host := g.shards[request.Shard]; host != nil && isConnected {
+		lookups := shard.NewRedirectBatch(request)
+		host.archive.lookUp(lookups)
+		client.Send(protocol.FrameRedirectReply, shard.AnswerRedirectRequest(host.state.GetLedger(), request, lookups))
+	}
+}
+
 func (g *guard) ListPeers() (ids []protocol.MemberID) {
 	for index := range g.peers {
 		if index != g.index {

@@ -53,6 +53,8 @@ type Result struct {
 	LargeResponses int
 	// Moves counts the moves of tenants, and Redirects the requests that one shard sent on to another.
 	Moves, Redirects int
+	// ReplicaRedirects counts the redirects that replicas sent outside a session.
+	ReplicaRedirects int
 	// FloorAttempts counts the attempts to which P1 applied.
 	FloorAttempts int
 	// Refusals and Outcomes count the logged decisions and outcomes by cause.

@@ -89,6 +89,7 @@ func TestMoves(t *testing.T) {
 	if *seedCount >= 100 {
 		assert.Greater(t, total.Moves, int(*seedCount))
 		assert.Greater(t, total.Redirects, total.Requests/10)
+		assert.Greater(t, total.ReplicaRedirects, int(*seedCount))
 	}
 }
 
@@ -122,6 +123,7 @@ func TestRepeatedGuardFaultsExpireNoHealthyWorker(t *testing.T) {
 func addResult(total, added *simulation.Result) {
 	total.Moves += added.Moves
 	total.Redirects += added.Redirects
+	total.ReplicaRedirects += added.ReplicaRedirects
 	total.Simulated += added.Simulated
 	total.Faults += added.Faults
 	total.Elections += added.Elections
