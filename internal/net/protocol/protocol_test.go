@@ -24,6 +24,8 @@ func newMessages() []codec.Codable {
 		new(protocol.StorageFull),
 		new(protocol.Stop),
 		new(protocol.StopReply),
+		new(protocol.RedirectRequest),
+		new(protocol.RedirectReply),
 		new(protocol.Pong),
 		new(protocol.Heartbeats),
 		new(protocol.Leases),
