@@ -6,4 +6,4 @@
 - **Fix.** `Leases.HasGateway` says whether a gateway is connected to the control leader or to the worker's guard. If no lease has said so since the worker saved its results,
   and leases have arrived for 2 s, it exits and keeps the file. Silent guards prove nothing, and gateways that leave later do not end the wait, so a gateway's restart does not cut a scale-down short.
 - **Test.** `TestDrainedWorkerLeavesItsResultsToItsNextProcessInAFullStop`, `TestFullStopKeepsTheResultsOfADrainedWorker`, `TestDrainedWorkerWaitsThroughAnOutageDuringAScaleDown`, `TestDrainedWorkerWaitsForGatewaysThatHaveNotDialedIt`.
-- **Cost.** One byte in each answer to heartbeats. A scale-down that begins while every gateway is down looks like a full stop, and leaves the results on the worker's disk.
+- **Cost.** One byte in each answer to heartbeats. A scale-down that begins while every gateway is down for over 30 s looks like a full stop, and leaves the results on the worker's disk.

@@ -7,7 +7,7 @@
   while a completion waits for its commit.
 - **Test.** `TestRetentionExcludesOutages`, `TestRetentionIsRenewedWhileACompletionWaitsForItsCommit`, `TestExtendedRetentionEndsAfterItsRemainder`.
 - **Cost.** Responses stay in memory through an outage. Its first second still counts.
-- **Limits.** A stopping worker must exit, so it suspends the retention only for the guards, until `--shutdown-timeout`. A running cluster still forgets a worker that is away for longer than its retention.
+- **Superseded.** This missed partial outages, stopping workers, and workers that were away for longer than their retention.
   See `bug-retention-runs-during-partial-outages.md` and `bug-long-worker-stop-loses-saved-results.md`.
 - **Longer stop.** An independent tester (a model) of billing saw a drained worker still run 110 s into a guard outage, with a `--shutdown-timeout` of 5 s and a retention of 60 s; it used to
   exit after 62 s. The gateway's renewals cause that, until `request_timeout`. The code was left as it is and the manual corrected, because an exit at the old bound drops a result that may yet be billed.

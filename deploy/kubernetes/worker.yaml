@@ -25,8 +25,9 @@ spec:
       enableServiceLinks: false
       automountServiceAccountToken: false
       securityContext: {runAsNonRoot: true, runAsUser: 65532, fsGroup: 65532, fsGroupChangePolicy: OnRootMismatch}
-      # Longer than --shutdown-timeout plus --result-retention. Run "floorguard worker drain" before a scale-down.
-      terminationGracePeriodSeconds: 1220
+      # Longer than --shutdown-timeout plus --result-retention, plus the longer of the two for outages.
+      # Run "floorguard worker drain" before a scale-down.
+      terminationGracePeriodSeconds: 1820
       containers:
         - name: worker
           image: floorguard

@@ -248,6 +248,9 @@ func (g *gateway) openListener(ctx context.Context) (net.Listener, error) {
 
 // stopAccepting returns once every accepted connection is counted.
 func (g *gateway) stopAccepting() {
+	g.lock()
+	g.machine.HandleListenerClose()
+	g.unlock()
 	g.server.Drain()
 	g.server.CloseListener(g.listener)
 	g.acceptor.Wait()

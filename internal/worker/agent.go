@@ -49,10 +49,12 @@ type agent struct {
 	gateways   map[*peer]struct{}
 	// leasesResumedAt is the time of the first Leases after a gap, and lastGatewayAt that of the last with HasGateway.
 	leasesResumedAt, lastGatewayAt time.Time
-	// retentionCheckedAt is the time of the last extendRetentionLocked.
-	retentionCheckedAt protocol.Time
-	// shutdownDeadline is the end of Config.ShutdownTimeout, or zero before a shutdown.
-	shutdownDeadline time.Time
+	// shardsLiveSince begins the current series of Leases without a gap or a silent shard.
+	// The leaders have had commitTimeout of such a series for each completion before committedBefore.
+	shardsLiveSince, committedBefore protocol.Time
+	// guard is the connection that carries the heartbeats, or nil.
+	guard     *peer
+	retention retentionClock
 }
 
 func newAgent(config *Config, loop *eventloop.Loop) *agent {
@@ -143,6 +145,7 @@ func (a *agent) runTimersLocked(now protocol.Time) protocol.Time {
 		}
 	}
 	a.extendRetentionLocked(now)
+	a.requestAvailabilityLocked(now)
 	a.host.Advance(now)
 	deadline := min(a.host.GetNextDeadline(), now.Add(maxTimerInterval))
 	if a.simulator != nil {
@@ -213,6 +216,9 @@ func (p *peer) handleFrame(frame protocol.Frame, payload []byte) error {
 	host, role := p.agent.host, p.conn.Peer.Role
 	now := p.agent.lock()
 	defer p.agent.unlock()
+	if role == pki.RoleGateway && frame == protocol.FrameAvailability {
+		return p.agent.handleAvailabilityLocked(now, p, payload)
+	}
 	if role == pki.RoleGateway {
 		return host.HandleGatewayFrame(now, p.session, frame, payload)
 	}

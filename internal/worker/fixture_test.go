@@ -37,9 +37,10 @@ type fakeGuards struct {
 	silent          map[int]bool
 	connectionCount map[int]int
 	// isDrained is Lease.IsDrained of every worker, and answerCount counts the Leases frames.
-	isDrained   bool
-	answerCount int
-	hasGateway  bool // Leases.HasGateway
+	isDrained      bool
+	answerCount    int
+	hasGateway     bool // Leases.HasGateway
+	hasSilentShard bool // Leases.HasSilentShard
 }
 
 func newEndpoint(authority *pkitest.Authority, role pki.Role) *transport.Endpoint {
@@ -99,7 +100,7 @@ func (g *fakeGuards) serveConn(index int, conn *transport.Conn) {
 			if g.silent[index] {
 				return
 			}
-			leases := protocol.Leases{Process: heartbeats.Process, HasGateway: g.hasGateway}
+			leases := protocol.Leases{Process: heartbeats.Process, HasGateway: g.hasGateway, HasSilentShard: g.hasSilentShard}
 			for _, heartbeat := range heartbeats.Workers {
 				lease := protocol.Lease{Incarnation: heartbeat.Incarnation, State: protocol.LeaseUnknown, Health: heartbeat.Health}
 				if known, found := g.workers[heartbeat.Incarnation]; found || heartbeat.Register {
@@ -198,6 +199,9 @@ func (w *runningWorker) isReady() bool {
 func readFrame(t *testing.T, conn *transport.Conn, expected protocol.Frame, message codec.Codable) {
 	t.Helper()
 	frame, payload, err := conn.Read()
+	for err == nil && frame == protocol.FrameAvailabilityRequest {
+		frame, payload, err = conn.Read()
+	}
 	require.NoError(t, err)
 	require.Equal(t, expected, frame)
 	require.NoError(t, codec.Decode(bytes.Clone(payload), message))

@@ -209,9 +209,10 @@ func (s *heartbeatSender) setOutcomeConn(conn *transport.Conn) {
 	}
 	s.outcomeConn = conn
 	s.agent.Update(func(_ protocol.Time, host *core.Host) {
-		host.GuardSession = nil
+		host.GuardSession, s.agent.guard = nil, nil
 		if conn != nil {
-			host.GuardSession = core.NewSession(&peer{agent: s.agent, conn: conn})
+			s.agent.guard = &peer{agent: s.agent, conn: conn}
+			host.GuardSession = core.NewSession(s.agent.guard)
 		}
 	})
 }
@@ -227,8 +228,7 @@ func (a *agent) handleLeases(payload []byte) error {
 		before, lostCount = a.checkReadinessLocked(), host.Counters.LostRegistrations
 		host.ObserveLeaseClock(now, leases.Elapsed)
 		host.HandleLeases(now, leases.Workers)
-		a.extendRetentionLocked(now)
-		a.recordLeasesLocked(leases.HasGateway)
+		a.recordLeasesLocked(now, &leases)
 		after, lostCount = a.checkReadinessLocked(), host.Counters.LostRegistrations-lostCount
 	})
 	if lostCount > 0 {

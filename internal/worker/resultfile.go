@@ -30,6 +30,8 @@ type resultFiles struct {
 	unfetched, fetched string
 	// legacy has the unfetched results of release 0.3.0, which did not record their owner.
 	legacy string
+	// legacyDirectory is common to the cluster's workers, and contains legacyMarker.
+	legacyDirectory, legacyMarker string
 }
 
 // newResultFiles derives the suffix from the cluster ID and the worker's name: ticket IDs repeat in other clusters, and
@@ -37,10 +39,14 @@ type resultFiles struct {
 func newResultFiles(config *Config) resultFiles {
 	owner := sha256.Sum256(fmt.Appendf(nil, "%q %q", config.Credentials.GetClusterID(), config.listWorkerNames()[0]))
 	suffix := fmt.Sprintf("-%x", owner[:16])
+	cluster := sha256.Sum256([]byte(config.Credentials.GetClusterID()))
+	legacyDirectory := filepath.Join(config.DataDirectory, fmt.Sprintf("legacy-results-%x", cluster[:16]))
 	return resultFiles{
-		unfetched: filepath.Join(config.DataDirectory, resultFileName+suffix),
-		fetched:   filepath.Join(config.DataDirectory, fetchedFileName+suffix),
-		legacy:    filepath.Join(config.DataDirectory, resultFileName),
+		unfetched:       filepath.Join(config.DataDirectory, resultFileName+suffix),
+		fetched:         filepath.Join(config.DataDirectory, fetchedFileName+suffix),
+		legacy:          filepath.Join(config.DataDirectory, resultFileName),
+		legacyDirectory: legacyDirectory,
+		legacyMarker:    filepath.Join(legacyDirectory, "loaded"+suffix),
 	}
 }
 
@@ -151,7 +157,7 @@ func (a *agent) loadResults() error {
 	if err := os.MkdirAll(a.config.DataDirectory, 0o700); err != nil {
 		return fmt.Errorf("--data-dir: %w", err)
 	}
-	legacy, err := a.readResultFile(a.files.legacy)
+	legacy, err := a.readLegacyResults()
 	if err != nil {
 		return err
 	}
@@ -173,7 +179,12 @@ func (a *agent) loadResults() error {
 	if err := removeResultFile(a.files.fetched); err != nil { // A failed start must leave the unfetched results.
 		return err
 	}
-	if err := removeResultFile(a.files.legacy); err != nil {
+	if len(legacy) > 0 {
+		err = a.markLegacyResultsLoaded()
+	} else {
+		err = removeResultFile(a.files.legacy) // It may be damaged.
+	}
+	if err != nil {
 		return err
 	}
 	return removeResultFile(a.files.unfetched)

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
@@ -83,4 +84,24 @@ func TestResultFileWithoutAnOwnerIsLoaded(t *testing.T) {
 	host := loadAgent(t, filepath.Dir(path), "first", "w1").host
 	require.Equal(t, []string{"old"}, listResultBodies(host.ListUnfetchedResults(0)))
 	require.NoFileExists(t, path)
+}
+
+func TestLegacyResultsSurviveTheStartOfAnotherWorker(t *testing.T) {
+	directory := filepath.Dir(writeLegacyResultFile(t, newSavedResult("old")))
+	loadAgent(t, directory, "cluster", "other")
+	require.True(t, loadAgent(t, directory, "cluster", "owner").host.HasUnfetchedResult())
+	require.False(t, loadAgent(t, directory, "cluster", "owner").host.HasUnfetchedResult(), "a worker loads them once")
+	require.False(t, loadAgent(t, directory, "second", "owner").host.HasUnfetchedResult(), "ticket IDs repeat there")
+}
+
+func TestLegacyResultFileIsRemovedAfterItsRetention(t *testing.T) {
+	a := loadAgent(t, filepath.Dir(writeLegacyResultFile(t, newSavedResult("old"))), "cluster", "owner")
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	a.expireLegacyResults(ctx)
+	require.FileExists(t, a.files.getMovedLegacyPath())
+	loadedAt := time.Now().Add(-legacyFileRetention)
+	require.NoError(t, os.Chtimes(a.files.legacyDirectory, loadedAt, loadedAt))
+	a.expireLegacyResults(t.Context())
+	require.NoDirExists(t, a.files.legacyDirectory)
 }

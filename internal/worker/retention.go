@@ -1,29 +1,84 @@
 package worker
 
 import (
+	"maps"
+	"math/rand/v2"
+	"slices"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/net/transport"
 	"github.com/floorguard/floorguard/internal/worker/core"
 )
 
-// extendRetentionLocked excludes the time since its last call from the retention, if no client can fetch a result.
-func (a *agent) extendRetentionLocked(now protocol.Time) {
-	if a.retentionCheckedAt != 0 && a.isRetentionSuspendedLocked(time.Now()) {
-		a.host.ExtendRetention(now.Sub(a.retentionCheckedAt))
-	}
-	a.retentionCheckedAt = now
+const (
+	// availabilityInterval is the time between two requests for a protocol.Availability, which is valid for
+	// availabilityTimeout.
+	availabilityInterval = 250 * time.Millisecond
+	availabilityTimeout  = time.Second
+	// requestsPerDial is the count of requests without a complete answer after which another gateway is asked to dial.
+	requestsPerDial = 4
+)
+
+// retentionClock runs the retention of a shard's results only while a gateway confirms that clients can fetch them.
+type retentionClock struct {
+	// latest is the answer of source, which holds until validUntil.
+	latest     protocol.Availability
+	source     *peer
+	validUntil protocol.Time
+	// requestCount counts the requests since the last answer with HasAllShards.
+	requestCount           int
+	nextRequest, checkedAt protocol.Time
+	// outageTime is the total time without a valid answer with HasAllShards.
+	outageTime time.Duration
 }
 
-// isRetentionSuspendedLocked reports whether the guards or all gateways are away. A shutdown does not wait for
-// gateways, which a full stop ends first, and waits for the guards only until its deadline.
-func (a *agent) isRetentionSuspendedLocked(now time.Time) bool {
-	hasGuards := now.Sub(a.lastLeases) <= maxLeasesGap
-	hasGateway := len(a.gateways) > 0 || now.Sub(a.lastGatewayAt) <= maxLeasesGap
-	if a.shutdownDeadline.IsZero() {
-		return !hasGuards || !hasGateway
+// extendRetentionLocked excludes the time since its last call from the retention of the unavailable results.
+func (a *agent) extendRetentionLocked(now protocol.Time) {
+	clock := &a.retention
+	if now > clock.validUntil {
+		clock.latest = protocol.Availability{}
 	}
-	return !hasGuards && hasGateway && now.Before(a.shutdownDeadline)
+	if clock.checkedAt != 0 && !clock.latest.HasAllShards {
+		a.host.ExtendRetention(now.Sub(clock.checkedAt), clock.latest.Shards...)
+		clock.outageTime += now.Sub(clock.checkedAt)
+	}
+	clock.checkedAt = now
+}
+
+// requestAvailabilityLocked asks one gateway at a time, so that the cost does not grow with their count.
+func (a *agent) requestAvailabilityLocked(now protocol.Time) {
+	clock := &a.retention
+	if now < clock.nextRequest || a.host.GetUnfetchedBytes() == 0 {
+		return
+	}
+	clock.nextRequest = now.Add(availabilityInterval)
+	if len(a.gateways) > 0 {
+		target := clock.source
+		if _, isConnected := a.gateways[target]; !isConnected || clock.requestCount > 0 {
+			target = slices.Collect(maps.Keys(a.gateways))[rand.N(len(a.gateways))]
+		}
+		target.Send(protocol.FrameAvailabilityRequest, transport.Raw(nil))
+	}
+	clock.requestCount++
+	if clock.requestCount%requestsPerDial == 0 && a.guard != nil {
+		a.guard.Send(protocol.FrameDialRequest, &protocol.DialRequest{Address: a.config.Address})
+	}
+}
+
+func (a *agent) handleAvailabilityLocked(now protocol.Time, source *peer, payload []byte) error {
+	var answer protocol.Availability
+	if err := codec.Decode(payload, &answer); err != nil {
+		return err
+	}
+	a.extendRetentionLocked(now)
+	clock := &a.retention
+	clock.latest, clock.source, clock.validUntil = answer, source, now.Add(availabilityTimeout)
+	if answer.HasAllShards {
+		clock.requestCount = 0
+	}
+	return nil
 }
 
 // excludeDowntime gives each result the retention that it had left at savedAt. That is a file's modification time,

@@ -23,22 +23,20 @@ const (
 	// because gateways need time to connect to guards that were away.
 	fullStopTimeout = 2 * time.Second
 	maxLeasesGap    = time.Second
+	// gatewayRestartTimeout is the time after the last gateway has left in which it may only be restarting.
+	gatewayRestartTimeout = 30 * time.Second
 )
 
 // shutDown withdraws the capacity, finishes the jobs, and returns once no result would be lost.
 func (a *agent) shutDown(ctx context.Context) {
 	logger, deadline := a.config.Logger, time.Now().Add(a.config.ShutdownTimeout)
 	logger.Info("withdrawing capacity and finishing open jobs", "timeout", a.config.ShutdownTimeout.String())
-	a.Update(func(protocol.Time, *core.Host) { a.shutdownDeadline = deadline })
 	a.wasDrained = a.isDrained()
 	a.drainJobs(ctx, deadline)
 	isOverdue := func() bool { return !time.Now().Before(deadline) }
 	isSaved := false
 	if a.config.DataDirectory != "" {
-		a.waitForGateways(ctx, func(now protocol.Time, host *core.Host) bool {
-			return isOverdue() || a.isDrainedLocked(host) || !host.HasActiveReader(now) && !isCommitPending(now, host)
-		})
-		err := a.saveResults()
+		err := a.saveAndWaitForCommits(ctx, isOverdue)
 		isSaved = err == nil
 		isDrained := a.isDrained()
 		a.wasDrained = a.wasDrained || isDrained
@@ -50,13 +48,10 @@ func (a *agent) shutDown(ctx context.Context) {
 	}
 	logger.Info("waiting until every result is fetched or expired; " +
 		"a worker that has --data-dir and is not drained leaves them to its next process")
-	waitStart, isFullStop := time.Now(), false
-	a.waitForGateways(ctx, func(_ protocol.Time, host *core.Host) bool {
-		isFullStop = isSaved && a.isFullStopLocked(waitStart)
-		return isFullStop || host.GetUnfetchedBytes() == 0 || isOverdue() && !host.HasUnfetchedResult()
-	})
-	if isFullStop {
-		logger.Info("no gateway is running; leaving the saved results to the next process")
+	if hasResults := a.waitForClients(ctx, isSaved, isOverdue); hasResults && isSaved {
+		logger.Warn("no client can fetch the saved results; leaving them to the next process")
+	} else if hasResults {
+		logger.Error("no client can fetch the unfetched results, and they are not saved in --data-dir; dropping them")
 	} else if a.config.DataDirectory != "" && ctx.Err() == nil {
 		if err := removeResultFile(a.files.unfetched); err != nil {
 			logger.Error("cannot remove the saved results", "error", err)
@@ -64,28 +59,75 @@ func (a *agent) shutDown(ctx context.Context) {
 	}
 }
 
-// isCommitPending reports whether a recent completion may be uncommitted, so that an exit would fail its ticket.
-// A gateway marks a result as fetched only after the commit.
-func isCommitPending(now protocol.Time, host *core.Host) bool {
-	completedAt := host.GetLastCompletionTime()
-	return completedAt != 0 && now.Sub(completedAt) < commitTimeout && host.HasUnfetchedResult()
+// saveAndWaitForCommits saves the results once their transfers have ended. Unless the worker is drained, and so stays
+// anyway, it also waits until its completions are committed, because an exit would fail their tickets.
+func (a *agent) saveAndWaitForCommits(ctx context.Context, isOverdue func() bool) error {
+	start, isCommitPending := time.Now(), false
+	mayExit := func(now protocol.Time, host *core.Host) bool {
+		skipsWait := isOverdue() || a.isDrainedLocked(host)
+		isCommitPending = !skipsWait && host.HasUnconfirmedCompletion(a.committedBefore)
+		return skipsWait || !isCommitPending && !host.HasActiveReader(now)
+	}
+	a.waitForGateways(ctx, func(now protocol.Time, host *core.Host) bool {
+		return mayExit(now, host) || isCommitPending && time.Since(start) >= commitTimeout
+	})
+	err := a.saveResults() // It precedes a long wait, which a SIGKILL may end.
+	if !isCommitPending {
+		return err
+	}
+	a.config.Logger.Warn("waiting for the guards to commit the last completions", "save_error", err)
+	a.waitForGateways(ctx, mayExit)
+	hasResults := false
+	a.Update(func(_ protocol.Time, host *core.Host) { hasResults = host.HasUnfetchedResult() })
+	if !hasResults {
+		return removeResultFile(a.files.unfetched)
+	}
+	return a.saveResults()
 }
 
-func (a *agent) recordLeasesLocked(hasGateway bool) {
+// waitForClients returns once every result is fetched or expired, or else in a full stop or after a long outage.
+func (a *agent) waitForClients(ctx context.Context, isSaved bool, isOverdue func() bool) (hasResults bool) {
+	start := time.Now()
+	a.Update(func(protocol.Time, *core.Host) { a.retention.outageTime = 0 })
+	a.waitForGateways(ctx, func(now protocol.Time, host *core.Host) bool {
+		if host.GetUnfetchedBytes() == 0 || isOverdue() && !host.HasUnfetchedResult() {
+			return true
+		}
+		hasResults = isSaved && a.isFullStopLocked(start) && !host.HasUnconfirmedCompletion(a.committedBefore) ||
+			a.retention.outageTime >= a.config.getOutageTimeout() && !host.HasActiveReader(now)
+		return hasResults
+	})
+	return hasResults
+}
+
+// getOutageTimeout returns the total time for which a shutdown waits while clients cannot fetch. The other nodes may
+// have stopped for good.
+func (c *Config) getOutageTimeout() time.Duration {
+	return max(c.ShutdownTimeout, c.Limits.ResultRetention, gatewayRestartTimeout)
+}
+
+func (a *agent) recordLeasesLocked(hostTime protocol.Time, leases *protocol.Leases) {
 	now := time.Now()
-	if now.Sub(a.lastLeases) > maxLeasesGap {
+	hasGap := now.Sub(a.lastLeases) > maxLeasesGap
+	if hasGap {
 		a.leasesResumedAt = now
 	}
-	if hasGateway {
+	if leases.HasGateway {
 		a.lastGatewayAt = now
 	}
 	a.lastLeases = now
+	if hasGap || leases.HasSilentShard {
+		a.shardsLiveSince = hostTime
+	} else if hostTime.Sub(a.shardsLiveSince) >= commitTimeout {
+		a.committedBefore = hostTime.Add(-commitTimeout)
+	}
 }
 
 // isFullStopLocked reports whether all gateways had stopped by waitStart, as they have in an upgrade. Gateways that
 // leave later, or for a new epoch, interrupt a scale-down, after which no process would serve the saved results.
 func (a *agent) isFullStopLocked(waitStart time.Time) bool {
 	return !a.config.ResumesShutdown && len(a.gateways) == 0 && a.lastGatewayAt.Before(waitStart) &&
+		a.lastLeases.Sub(a.lastGatewayAt) >= gatewayRestartTimeout &&
 		min(a.lastLeases.Sub(waitStart), a.lastLeases.Sub(a.leasesResumedAt)) >= fullStopTimeout
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/worker/core"
 	"github.com/floorguard/floorguard/internal/worker/workertest"
 )
 
@@ -79,4 +80,39 @@ func TestStoppingWorkerOutlastsTheSessionOfACompletion(t *testing.T) {
 	require.NoError(t, <-exited)
 	require.Greater(t, time.Since(start), 2*protocol.SessionTimeout)
 	require.FileExists(t, resultPath)
+}
+
+func TestStoppingWorkerWaitsForACommitThroughAGuardOutage(t *testing.T) {
+	t.Parallel()
+	for name, isShardOutage := range map[string]bool{"all guards": false, "one shard": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			guards := startFakeGuards(t, 1)
+			resultPath, terminate, exited := startWorkerWithResult(t, guards)
+			guards.updateState(func() { guards.silent[0], guards.hasSilentShard = !isShardOutage, isShardOutage })
+			terminate()
+			require.Never(t, func() bool { return len(exited) > 0 }, 4*commitTimeout, shutdownPollInterval)
+			require.Eventually(t, func() bool {
+				paths, _ := filepath.Glob(resultPath)
+				return len(paths) > 0
+			}, testTimeout, time.Millisecond, "the results are saved before the wait")
+			guards.updateState(func() { guards.silent[0], guards.hasSilentShard = false, false })
+			require.NoError(t, <-exited)
+			require.FileExists(t, resultPath)
+		})
+	}
+}
+
+func TestWaitForClientsEndsAfterTheOutageTimeout(t *testing.T) {
+	a, ended := loadAgent(t, t.TempDir(), "cluster", "w"), make(chan bool, 1)
+	result := newSavedResult("body")
+	a.host.RestoreResult(&result)
+	go func() { ended <- a.waitForClients(t.Context(), false, func() bool { return true }) }()
+	require.Never(t, func() bool { return len(ended) > 0 }, 5*maxTimerInterval, shutdownPollInterval)
+	require.Eventually(t, func() bool {
+		a.Update(func(protocol.Time, *core.Host) { a.extendRetentionLocked(a.retention.checkedAt.Add(time.Minute)) })
+		return len(ended) > 0
+	}, testTimeout, shutdownPollInterval)
+	require.True(t, <-ended)
+	require.GreaterOrEqual(t, a.retention.outageTime, a.config.ShutdownTimeout)
 }

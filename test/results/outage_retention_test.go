@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/guard/admin"
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 func TestRetentionExcludesOutages(t *testing.T) {
@@ -37,30 +36,51 @@ func TestRetentionExcludesOutages(t *testing.T) {
 }
 
 func TestRetentionOfAStoppingWorkerExcludesAGatewayOutage(t *testing.T) {
-	const reason = "the billed result is lost"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		const retention = 8 * time.Second
-		c := startCluster(t, 1, 5, "--result-retention", retention.String())
-		c.submitAsync(newEmbeddings(assured, "async", 1))
-		client, err := admin.NewClientFromFile(c.GetFile())
-		require.NoError(t, err)
-		defer client.Close()
-		require.NoError(t, client.SetWorkerDrained(t.Context(), worker, true, true))
-		require.NoError(t, c.SignalNode(worker, syscall.SIGTERM))
-		time.Sleep(retention / 2) // Gateways that stop before the worker waits for its clients make a full stop.
-		require.NoError(t, c.StopNode(first, waitTimeout))
-		require.NoError(t, c.StopNode(second, waitTimeout))
-		time.Sleep(retention)
-		if !c.IsNodeRunning(worker) {
-			require.NoError(t, c.RestartNode(worker))
-		}
-		require.NoError(t, c.RestartNode(second))
-		isDelivered := false
-		require.Eventually(t, func() bool {
-			lookup := c.send(newLookup(second, assured, "async"), nil)
-			isDelivered = lookup.get("response").Exists()
-			return isDelivered || lookup.get("response_error.code").Str == "result_expired"
-		}, waitTimeout, 20*time.Millisecond)
-		require.True(t, isDelivered, reason)
-	})
+	const retention = 8 * time.Second
+	c := startCluster(t, 1, 5, "--result-retention", retention.String())
+	c.submitAsync(newEmbeddings(assured, "async", 1))
+	client, err := admin.NewClientFromFile(c.GetFile())
+	require.NoError(t, err)
+	defer client.Close()
+	require.NoError(t, client.SetWorkerDrained(t.Context(), worker, true, true))
+	require.NoError(t, c.SignalNode(worker, syscall.SIGTERM))
+	time.Sleep(retention / 2) // Gateways that stop before the worker waits for its clients make a full stop.
+	require.NoError(t, c.StopNode(first, waitTimeout))
+	require.NoError(t, c.StopNode(second, waitTimeout))
+	time.Sleep(retention)
+	if !c.IsNodeRunning(worker) {
+		require.NoError(t, c.RestartNode(worker))
+	}
+	require.NoError(t, c.RestartNode(second))
+	isDelivered := false
+	require.Eventually(t, func() bool {
+		lookup := c.send(newLookup(second, assured, "async"), nil)
+		isDelivered = lookup.get("response").Exists()
+		return isDelivered || lookup.get("response_error.code").Str == "result_expired"
+	}, waitTimeout, 20*time.Millisecond)
+	require.True(t, isDelivered, "the billed result is lost")
+}
+
+// A new gateway does not dial a drained worker unless the worker asks for it.
+func TestResultExpiresOnAWorkerThatNoGatewayUses(t *testing.T) {
+	c := startCluster(t, 1, 5, "--result-retention=3s", "--data-dir=")
+	c.submitAsync(newEmbeddings(assured, "async", 1))
+	client, err := admin.NewClientFromFile(c.GetFile())
+	require.NoError(t, err)
+	defer client.Close()
+	require.NoError(t, client.SetWorkerDrained(t.Context(), worker, true, true))
+	require.NoError(t, c.KillNode(first))
+	require.NoError(t, c.KillNode(second))
+	require.NoError(t, c.RestartNode(second))
+	require.NoError(t, c.SignalNode(worker, syscall.SIGTERM))
+	require.Eventually(t, func() bool { return !c.IsNodeRunning(worker) }, waitTimeout, 20*time.Millisecond)
+}
+
+func TestWorkerWithACommittedResultStopsAfterTheGuards(t *testing.T) {
+	c := startCluster(t, 1, 5)
+	c.submitAsync(newEmbeddings(assured, "async", 1))
+	c.send(newLookup(first, assured, "unknown"), nil) // Its answer follows the outcome in the gateway's session.
+	require.NoError(t, c.KillNode("guard-1"))
+	require.NoError(t, c.SignalNode(worker, syscall.SIGTERM))
+	require.Eventually(t, func() bool { return !c.IsNodeRunning(worker) }, waitTimeout, 20*time.Millisecond)
 }

@@ -42,6 +42,7 @@ func TestDrainedWorkerStopsOnceResultsAreFetched(t *testing.T) {
 }
 
 func TestFullStopKeepsTheResultsOfADrainedWorker(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3, 5)
 	c.submitAsync(newEmbeddings(assured, "async", 1))
 	client, err := admin.NewClientFromFile(c.GetFile())
@@ -130,25 +131,34 @@ func TestUndrainedWorkerThatNeverReturnsServesItsResults(t *testing.T) {
 }
 
 func TestDrainedWorkerWaitsThroughARestartOfAllGateways(t *testing.T) {
+	t.Parallel()
+	requireServedAfterGatewayDowntime(t, 15*time.Second)
+}
+
+func TestDrainedWorkerWaitsThroughALongOutageOfAllGateways(t *testing.T) {
+	t.Parallel()
 	knownbug.ExpectFailure(t, "result_unavailable", func(t *testing.T) {
-		const gatewayDowntime = 15 * time.Second
-		c := startCluster(t, 1, 5)
-		c.submitAsync(newEmbeddings(assured, "async", 1))
-		client, err := admin.NewClientFromFile(c.GetFile())
-		require.NoError(t, err)
-		defer client.Close()
-		require.NoError(t, client.SetWorkerDrained(t.Context(), worker, true, true))
-		require.NoError(t, c.StopNode(first, waitTimeout))
-		require.NoError(t, c.StopNode(second, waitTimeout))
-		require.NoError(t, c.SignalNode(worker, syscall.SIGTERM))
-		for deadline := time.Now().Add(gatewayDowntime); c.IsNodeRunning(worker) && time.Now().Before(deadline); {
-			time.Sleep(20 * time.Millisecond)
-		}
-		require.NoError(t, c.RestartNode(second))
-		require.Eventually(t, func() bool {
-			return c.send(newLookup(second, assured, "unknown"), nil).get("error.code").Str == "request_not_found"
-		}, waitTimeout, 20*time.Millisecond)
-		lookup := c.send(newLookup(second, assured, "async"), nil)
-		require.True(t, lookup.get("response").Exists(), lookup.get("response_error.code").Str)
+		requireServedAfterGatewayDowntime(t, waitTimeout)
 	})
+}
+
+func requireServedAfterGatewayDowntime(t *testing.T, gatewayDowntime time.Duration) {
+	c := startCluster(t, 1, 5)
+	c.submitAsync(newEmbeddings(assured, "async", 1))
+	client, err := admin.NewClientFromFile(c.GetFile())
+	require.NoError(t, err)
+	defer client.Close()
+	require.NoError(t, client.SetWorkerDrained(t.Context(), worker, true, true))
+	require.NoError(t, c.StopNode(first, waitTimeout))
+	require.NoError(t, c.StopNode(second, waitTimeout))
+	require.NoError(t, c.SignalNode(worker, syscall.SIGTERM))
+	for deadline := time.Now().Add(gatewayDowntime); c.IsNodeRunning(worker) && time.Now().Before(deadline); {
+		time.Sleep(20 * time.Millisecond)
+	}
+	require.NoError(t, c.RestartNode(second))
+	require.Eventually(t, func() bool {
+		return c.send(newLookup(second, assured, "unknown"), nil).get("error.code").Str == "request_not_found"
+	}, waitTimeout, 20*time.Millisecond)
+	lookup := c.send(newLookup(second, assured, "async"), nil)
+	require.True(t, lookup.get("response").Exists(), lookup.get("response_error.code").Str)
 }

@@ -98,6 +98,7 @@ type DeferredAck struct {
 
 func (r *Request) newFinalAck() DeferredAck {
 	ack := protocol.Ack{Shard: r.Shard, Ticket: r.Status.Decision, IsFetched: r.releasesOutput(), HasRead: r.hasRead}
+	ack.IsCommitted = !ack.IsFetched && r.Status.State == protocol.StateClosed && r.call.hasReportedCompletion()
 	if ack.HasRead {
 		ack.Recipient = r.getRecipient()
 	}
@@ -123,7 +124,7 @@ func (w *WorkerClient) queueFinalAck(final DeferredAck) {
 	if link != nil && link.closed {
 		link = w.links.byName[link.name]
 	}
-	if link != nil && (final.ack.IsFetched || final.ack.HasRead) {
+	if link != nil && (final.ack.IsFetched || final.ack.HasRead || final.ack.IsCommitted) {
 		link.acks.add(final.ack, final.outputBytes)
 	}
 }

@@ -33,6 +33,8 @@ type WorkerClient struct {
 	predialVersion   uint64
 	// hasFailed has the models with a failure report, and no protocol.ReportReached since.
 	hasFailed map[modelKey]bool
+	// isListenerClosed follows Machine.HandleListenerClose.
+	isListenerClosed bool
 
 	// The messages are reused, so that they are not allocated for each request.
 	dispatch protocol.Dispatch
@@ -144,7 +146,7 @@ func (w *WorkerClient) startCall(request *Request) {
 	case worker == nil && id > w.catalog.LastWorkerID:
 		w.retryCall(request, 0)
 		return
-	case worker == nil && isFetch: // The catalog lists a worker until its results have expired.
+	case worker == nil && isFetch: // The catalog lists a worker until its request IDs have expired.
 		request.IsOutputUnavailable = w.catalog.IsSuccessorUnknown(id)
 		w.machine.finishRequest(request, EndAnswered)
 		return

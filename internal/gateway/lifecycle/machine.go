@@ -184,7 +184,7 @@ func (m *Machine) GetStatistics() Statistics {
 // last SessionTimeout, and the count of all shards.
 func (m *Machine) CountLiveSessions() (live, total int) {
 	for _, s := range m.sessions {
-		if s.repliedAt != 0 && m.uptime-s.repliedAt < protocol.SessionTimeout {
+		if s.isLive(m.uptime) {
 			live++
 		}
 	}

@@ -76,6 +76,10 @@ func newSession(shard protocol.ShardID) *session {
 		counter: shedCounter{indexes: map[protocol.Shed]int{}}}
 }
 
+func (s *session) isLive(uptime time.Duration) bool {
+	return s.repliedAt != 0 && uptime-s.repliedAt < protocol.SessionTimeout
+}
+
 // isStalled reports whether the leader has yet to answer in this epoch, or has become silent. Best-effort attempts
 // then stay in the gateway, so that the in-floor backlog of every gateway reaches the leader before them.
 func (s *session) isStalled() bool { return s.replyCount == 0 || s.search.isSilent() }

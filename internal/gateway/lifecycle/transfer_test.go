@@ -167,7 +167,7 @@ func TestResultThatNoClientReceivedIsNotAcknowledged(t *testing.T) {
 		h.update(request, completedOnWorker1)
 		h.Workers.HandleAckRequest(h.time, link, &protocol.AckRequest{})
 		require.Len(t, h.finished, 1)
-		require.Empty(t, h.acks)
+		require.Equal(t, []protocol.Ack{{Ticket: 50, IsCommitted: true}}, h.acks)
 	}
 }
 

@@ -212,6 +212,9 @@ func listWorkers(current *catalog.Catalog, controlReports, shardReports []replic
 	}
 	workers := []WorkerStatus{}
 	for _, worker := range current.Workers {
+		if worker.IsRetired(current.Elapsed) {
+			continue
+		}
 		status := WorkerStatus{Name: worker.Name, Model: worker.Model, Address: worker.Address, Slots: worker.Slots,
 			CapacityRPS: worker.CapacityRPS, Assigned: assigned[worker.ID]}
 		status.AssignedIncomplete = slices.ContainsFunc(shardReports, func(report replicaReport) bool {

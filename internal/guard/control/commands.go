@@ -104,7 +104,7 @@ func SetSettings(settings catalog.Settings) Command {
 func SetWorkerDrained(name string, drained, force bool) Command {
 	return func(current *catalog.Catalog, change *catalog.Change) error {
 		index := slices.IndexFunc(current.Workers, func(worker catalog.Worker) bool { return worker.Name == name })
-		if index < 0 {
+		if index < 0 || current.Workers[index].IsRetired(current.Elapsed) {
 			return fmt.Errorf("worker %q is not registered", name)
 		}
 		worker := current.Workers[index]

@@ -1,14 +1,16 @@
 package control_test
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/floorguard/floorguard/internal/guard/control"
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 // registerWorker registers the name "saved" once more, without any later heartbeat, and returns its new ID.
@@ -28,6 +30,7 @@ func (c *cluster) registerWorker(retention time.Duration) protocol.WorkerID {
 
 func TestStoppedWorkerIsListedUntilItsResultsExpire(t *testing.T) {
 	c := newCluster(t, 1, 0)
+	c.catalog.Settings.RequestIDRetention = 30 * time.Minute
 	id := c.registerWorker(time.Hour)
 	c.registerWorker(time.Minute) // Saved results keep their expiry.
 	c.advanceLeaseClock(time.Hour)
@@ -62,12 +65,51 @@ func (c *cluster) advanceLeaseClock(duration time.Duration) {
 }
 
 func TestStoppedWorkerIsListedWhileNoGatewayRuns(t *testing.T) {
-	const reason = "no gateway can find the worker's saved results"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		c := newCluster(t, 1, 0)
-		id := c.registerWorker(10 * time.Minute)
-		c.advanceLeaseClock(11 * time.Minute)
-		c.registerWorker(10 * time.Minute)
-		require.NotNil(t, c.catalog.FindWorkerOrSuccessor(id), reason)
-	})
+	c := newCluster(t, 1, 0)
+	c.catalog.Settings = catalog.DefaultSettings
+	id := c.registerWorker(10 * time.Minute)
+	require.NoError(t, c.step(control.SetWorkerDrained("saved", true, true)))
+	c.advanceLeaseClock(11 * time.Minute)
+	require.ErrorContains(t, c.step(control.SetWorkerDrained("saved", true, true)), "not registered")
+	c.registerWorker(10 * time.Minute)
+	require.NotNil(t, c.catalog.FindWorkerOrSuccessor(id))
+	require.False(t, c.catalog.FindWorkerOrSuccessor(id).Drained)
+}
+
+func TestStoppedWorkerIsRemovedWithItsRequestIDs(t *testing.T) {
+	c := newCluster(t, 1, 0)
+	c.catalog.Settings.RequestIDRetention = 30 * time.Minute
+	id := c.registerWorker(time.Minute)
+	c.advanceLeaseClock(30 * time.Minute)
+	require.NotNil(t, c.catalog.FindWorkerOrSuccessor(id))
+	c.advanceLeaseClock(time.Minute)
+	require.Empty(t, c.catalog.Workers)
+}
+
+func TestRetiredWorkerCountIsBounded(t *testing.T) {
+	c := newCluster(t, 1, 0)
+	c.catalog.Settings = catalog.DefaultSettings
+	oldest := c.registerWorker(time.Minute)
+	c.advanceLeaseClock(time.Minute)
+	var heartbeats protocol.Heartbeats
+	for index := range 4096 {
+		name := strconv.Itoa(index)
+		heartbeats.Workers = append(heartbeats.Workers, protocol.Heartbeat{
+			Incarnation: protocol.Incarnation(1000 + index), Register: true,
+			Registration: protocol.Registration{Name: name, Model: "sim", Address: name, Slots: 1, CapacityRPS: 1},
+		})
+	}
+	c.leader.HandleHeartbeats(&heartbeats)
+	c.advanceLeaseClock(11 * time.Minute)
+	require.Len(t, c.catalog.Workers, 4096)
+	require.Nil(t, c.catalog.GetWorker(oldest))
+}
+
+func TestLeasesShowASilentShard(t *testing.T) {
+	leader := control.NewLeader(newCluster(t, 2, 0).catalog)
+	for shard := range protocol.ShardID(2) {
+		require.True(t, leader.HandleHeartbeats(&protocol.Heartbeats{}).HasSilentShard)
+		leader.HandleShardReport(protocol.ShardReport{Shard: shard})
+	}
+	require.False(t, leader.HandleHeartbeats(&protocol.Heartbeats{}).HasSilentShard)
 }

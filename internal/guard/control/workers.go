@@ -29,8 +29,8 @@ const (
 	shortOutageGap = 500 * time.Millisecond
 	// maxHeartbeatAge is the delay past which a heartbeat is ignored.
 	maxHeartbeatAge = time.Second
-	// removedAfter is how long a lost worker stays in the catalog, unless its results expire later.
-	removedAfter = 10 * time.Minute
+	// maxRetiredWorkers bounds the catalog of a fleet whose names change.
+	maxRetiredWorkers = 4096
 
 	maxWorkerBytesPerChange = 192 << 10
 	maxPendingRegistrations = 65536
@@ -95,6 +95,10 @@ func (l *Leader) HandleHeartbeats(heartbeats *protocol.Heartbeats) *protocol.Lea
 		Elapsed: l.catalog.Elapsed,
 		Workers: make([]protocol.Lease, len(heartbeats.Workers)),
 	}
+	leases.HasSilentShard = slices.ContainsFunc(l.catalog.Shards, func(shard catalog.Shard) bool {
+		report, found := l.reports[shard.ID]
+		return !found || l.catalog.Elapsed-report.receivedAt > reportTimeout
+	})
 	for index := range heartbeats.Workers {
 		leases.Workers[index] = l.handleHeartbeat(&heartbeats.Workers[index], cmp.Or(heartbeats.SentAt, l.catalog.Elapsed))
 	}
@@ -204,20 +208,40 @@ func (l *Leader) updateWorkers(change *catalog.Change) {
 		worker := &l.catalog.Workers[index]
 		if next := l.renewWorker(*worker, change); isChangedByRenewal(worker, &next) {
 			updates.putRenewed(worker, next)
-		} else if worker.Liveness == catalog.Lost && change.Elapsed-worker.MissedSince > removedAfter &&
-			change.Elapsed > worker.GetResultExpiry(worker.MissedSince) {
-			change.RemovedWorkers = append(change.RemovedWorkers, worker.ID)
 		}
 	}
+	l.removeRetiredWorkers(change)
 	if l.workers.hasListened && !updates.isFull() {
 		change.RenewedAt = change.Elapsed
 	}
 	l.registerWorkers(&updates)
 	slices.Sort(change.RemovedWorkers)
+	change.RemovedWorkers = slices.Compact(change.RemovedWorkers)
 	for _, id := range change.RemovedWorkers {
 		delete(l.workers.renewals, id)
 	}
 	l.urgent = l.urgent || updates.isFull()
+}
+
+// removeRetiredWorkers also removes the one with the longest silence while there are more than maxRetiredWorkers.
+func (l *Leader) removeRetiredWorkers(change *catalog.Change) {
+	var oldest *catalog.Worker
+	keptCount := 0
+	for index := range l.catalog.Workers {
+		switch worker := &l.catalog.Workers[index]; {
+		case !worker.IsRetired(change.Elapsed):
+		case l.catalog.HasExpiredRequestIDs(worker):
+			change.RemovedWorkers = append(change.RemovedWorkers, worker.ID)
+		default:
+			keptCount++
+			if oldest == nil || worker.MissedSince < oldest.MissedSince {
+				oldest = worker
+			}
+		}
+	}
+	if keptCount > maxRetiredWorkers {
+		change.RemovedWorkers = append(change.RemovedWorkers, oldest.ID)
+	}
 }
 
 // isChangedByRenewal compares the fields that renewWorker sets.

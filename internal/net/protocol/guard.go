@@ -42,6 +42,10 @@ const (
 	FrameRelayed         // routing.RelayedFrame: between two guards, through a third
 	FrameRedirectRequest // RedirectRequest
 	FrameRedirectReply   // RedirectReply
+
+	FrameAvailabilityRequest // empty: from a worker to a gateway
+	FrameAvailability        // Availability
+	FrameDialRequest         // DialRequest
 )
 
 // GuardList tells a worker the cluster's current guards.
@@ -265,6 +269,8 @@ type Leases struct {
 	Workers []Lease
 	// HasGateway says that a gateway is connected to the leader's process, or to the guard that relays this answer.
 	HasGateway bool
+	// HasSilentShard says that a shard's leader has not reported lately, so that it may be unable to commit.
+	HasSilentShard bool
 }
 
 // Code implements codec.Codable.
@@ -272,7 +278,7 @@ func (l *Leases) Code(c *codec.Coder) {
 	codec.Fixed64(c, &l.Process)
 	codec.Duration(c, &l.Elapsed)
 	codec.Slice(c, &l.Workers)
-	codec.Flags(c, &l.HasGateway)
+	codec.Flags(c, &l.HasGateway, &l.HasSilentShard)
 }
 
 // Lease is the answer for one worker.

@@ -107,13 +107,15 @@ type Ack struct {
 	// HasRead ends the reading that a Read with IsFirst began. Without IsFetched it restarts the output's retention,
 	// also if Recipient is 0, which names no reader.
 	HasRead bool
+	// IsCommitted says that the ticket's outcome is committed, which IsFetched also implies.
+	IsCommitted bool
 }
 
 // Code implements codec.Codable.
 func (a *Ack) Code(c *codec.Coder) {
 	codec.Uint(c, &a.Shard)
 	codec.Uint(c, &a.Ticket)
-	codec.Flags(c, &a.HasDeliveredContent, &a.IsFetched, &a.HasRead, &a.IsContentLost)
+	codec.Flags(c, &a.HasDeliveredContent, &a.IsFetched, &a.HasRead, &a.IsContentLost, &a.IsCommitted)
 	codec.Uint(c, &a.Recipient)
 }
 
@@ -155,3 +157,23 @@ func (s *StorageFull) Code(c *codec.Coder) {
 	codec.String(c, &s.Model)
 	codec.SliceFunc(c, &s.Tenants, codec.Uint[TenantID])
 }
+
+// Availability (gateway to worker) lists the shards whose results a client could now fetch through the gateway.
+type Availability struct {
+	Shards       []ShardID
+	HasAllShards bool
+}
+
+// Code implements codec.Codable.
+func (a *Availability) Code(c *codec.Coder) {
+	codec.SliceFunc(c, &a.Shards, codec.Uint[ShardID])
+	codec.Flags(c, &a.HasAllShards)
+}
+
+// DialRequest (worker to a guard, which passes it to one gateway) asks for a connection to the worker's Address.
+type DialRequest struct {
+	Address string
+}
+
+// Code implements codec.Codable.
+func (r *DialRequest) Code(c *codec.Coder) { codec.String(c, &r.Address) }

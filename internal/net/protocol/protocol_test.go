@@ -32,6 +32,8 @@ func newMessages() []codec.Codable {
 		new(protocol.ShardReport),
 		new(catalog.Change),
 		new(protocol.BodyBlock),
+		new(protocol.Availability),
+		new(protocol.DialRequest),
 	}
 }
 

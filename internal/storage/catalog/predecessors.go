@@ -12,10 +12,12 @@ import (
 
 // A worker keeps its unfetched results across restarts and lost leases, each of which gives it a new WorkerID.
 //
-// Invariant: FindWorkerOrSuccessor or IsSuccessorUnknown answers for a WorkerID until the retention of its last result
-// has ended. Those times are on the lease clock, which is never faster than the worker's.
+// The retention of those results does not run while the worker is away, so the catalog keeps a lost worker for as long
+// as a client can ask for them.
 
 const (
+	// retirementDelay is the least time for which operators see a lost worker.
+	retirementDelay = 10 * time.Minute
 	// maxPredecessors bounds the size of a Worker.
 	maxPredecessors = 1024
 	// minPredecessors are kept past their ResultExpiry, because a slow reader prolongs the retention of a result.
@@ -60,9 +62,20 @@ func (w *Worker) GetResultExpiry(endedAt time.Duration) time.Duration {
 	return expiry
 }
 
+// IsRetired reports whether, at the lease clock elapsed, a lost worker is kept only so that gateways find its results
+// if it returns. Operators no longer see it, and its drain has ended.
+func (w *Worker) IsRetired(elapsed time.Duration) bool {
+	return w.Liveness == Lost && elapsed-w.MissedSince > retirementDelay && elapsed > w.GetResultExpiry(w.MissedSince)
+}
+
+// HasExpiredRequestIDs reports whether request_id_retention has ended for all tickets of a lost worker.
+func (c *Catalog) HasExpiredRequestIDs(worker *Worker) bool {
+	return c.Elapsed-worker.MissedSince-lastCompletionDelay > c.Settings.RequestIDRetention
+}
+
 // Succeed makes w the next registration of previous, at the lease clock elapsed.
 func (w *Worker) Succeed(previous *Worker, elapsed time.Duration) {
-	w.Drained = previous.Drained
+	w.Drained = previous.Drained && !previous.IsRetired(elapsed)
 	// A registration from format version 4 has no ResultRetention.
 	expiry := max(previous.GetResultExpiry(elapsed), w.GetResultExpiry(elapsed))
 	for index, earlier := range previous.Predecessors {

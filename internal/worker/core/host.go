@@ -102,8 +102,6 @@ type Host struct {
 	stopping       bool
 	isClosed       bool // no job may start
 	heartbeatDue   bool
-	// lastCompletionAt is the time of the latest completion, or 0.
-	lastCompletionAt protocol.Time
 	// pendingStops is in the order of checkAt.
 	pendingStops []pendingStop
 	// answeredElapsed is the lease clock in the latest answer, which arrived at answeredAt; 0 before the first.
@@ -136,9 +134,6 @@ func (h *Host) GetWorkers() []*Worker { return h.workers }
 
 // GetOpenJobCount returns the count of jobs that have no outcome yet.
 func (h *Host) GetOpenJobCount() int { return h.openJobs }
-
-// GetLastCompletionTime returns the time of the latest completion, or 0.
-func (h *Host) GetLastCompletionTime() protocol.Time { return h.lastCompletionAt }
 
 // GetNextDeadline returns when Advance next has work, or timerheap.Never.
 func (h *Host) GetNextDeadline() protocol.Time {

@@ -166,7 +166,7 @@ func (h *Host) retainOutput(now protocol.Time, job *Job, body []byte) *output {
 		deadline = max(deadline, now.Add(readTimeout))
 	}
 	h.store.retain(finished, deadline)
-	h.lastCompletionAt = now
+	finished.uncommittedSince = now
 	return finished
 }
 

@@ -25,11 +25,13 @@ type output struct {
 	lastReadAt protocol.Time
 	// isFetched says that the output is in the cache, or was too large for it, and is kept only for its readers.
 	isFetched bool
+	// uncommittedSince is the time of the completion, or 0 if it is known to be committed or is an earlier process's.
+	uncommittedSince protocol.Time
 	// isRestored says that an earlier process may have had readers, which continue without a first Read.
 	isRestored bool
 	// isAwaited says that the output also counts in outputStore.awaitedBytes.
 	isAwaited bool
-	// appliedExtension is the part of outputStore.extension that Expiry includes, or that preceded its retention.
+	// appliedExtension is the part of outputStore.getExtension that Expiry includes, or that preceded its retention.
 	appliedExtension time.Duration
 }
 

@@ -48,8 +48,9 @@ type outputStore struct {
 	// awaitedBytes is the part of tenantBytes that the jobs of isAwaitedAssured produced.
 	awaitedBytes map[protocol.TenantID]int
 	free         []*output
-	// extension is the sum of the arguments of Host.ExtendRetention.
-	extension time.Duration
+	// extension is the sum of the durations of Host.ExtendRetention, and exemptions has each shard's excluded part.
+	extension  time.Duration
+	exemptions map[protocol.ShardID]time.Duration
 	// cached holds the last result of find that came from the cache.
 	cached output
 }
@@ -61,6 +62,7 @@ func newOutputStore(limits Limits) outputStore {
 		outputs:            map[resultcache.Key]*output{},
 		cache:              resultcache.New(limits.ResultCacheBytes),
 		tenantBytes:        map[protocol.TenantID]int{},
+		exemptions:         map[protocol.ShardID]time.Duration{},
 		awaitedBytes:       map[protocol.TenantID]int{},
 	}
 }
@@ -106,7 +108,7 @@ func (s *outputStore) add(key resultcache.Key, tenant protocol.TenantID) *output
 // retain charges a finished output to its tenant, and keeps it until deadline or until it is fetched.
 func (s *outputStore) retain(finished *output, deadline protocol.Time) {
 	finished.job = nil
-	finished.appliedExtension = s.extension
+	finished.appliedExtension = s.getExtension(finished)
 	s.charge(finished, finished.getLength()+outputOverheadBytes)
 	s.expiries.Schedule(&finished.timer, deadline)
 }
@@ -206,6 +208,9 @@ func (s *outputStore) acknowledge(now protocol.Time, session *Session, stored *o
 	if stored.job != nil {
 		return
 	}
+	if ack.IsCommitted {
+		stored.uncommittedSince = 0
+	}
 	if ack.IsFetched && !stored.isFetched {
 		s.applyExtension(stored)
 		stored.isFetched = true
@@ -224,17 +229,28 @@ func (s *outputStore) acknowledge(now protocol.Time, session *Session, stored *o
 
 // restartRetention keeps an unfetched output whose transfer was interrupted.
 func (s *outputStore) restartRetention(now protocol.Time, stored *output) {
-	stored.Expiry, stored.appliedExtension = now.Add(s.restartedRetention), s.extension
+	stored.Expiry, stored.appliedExtension = now.Add(s.restartedRetention), s.getExtension(stored)
 	s.expiries.Schedule(&stored.timer, stored.Expiry)
 }
 
-// ExtendRetention keeps each unfetched result for longer by duration, a time in which no client could fetch it.
-func (h *Host) ExtendRetention(duration time.Duration) { h.store.extension += duration }
+// ExtendRetention keeps unfetched results for longer by duration, a time in which clients could fetch only those
+// of availableShards.
+func (h *Host) ExtendRetention(duration time.Duration, availableShards ...protocol.ShardID) {
+	h.store.extension += duration
+	for _, shard := range availableShards {
+		h.store.exemptions[shard] += duration
+	}
+}
+
+func (s *outputStore) getExtension(stored *output) time.Duration {
+	return s.extension - s.exemptions[stored.key.Shard]
+}
 
 func (s *outputStore) applyExtension(stored *output) {
 	if stored.isUnfetched() {
-		stored.Expiry = stored.Expiry.Add(s.extension - stored.appliedExtension)
-		stored.appliedExtension = s.extension
+		extension := s.getExtension(stored)
+		stored.Expiry = stored.Expiry.Add(extension - stored.appliedExtension)
+		stored.appliedExtension = extension
 	}
 }
 
@@ -357,6 +373,16 @@ func (o *output) hasActiveReader(now protocol.Time) bool {
 func (h *Host) HasUnfetchedResult() bool {
 	for _, stored := range h.store.outputs {
 		if stored.isUnfetched() {
+			return true
+		}
+	}
+	return false
+}
+
+// HasUnconfirmedCompletion reports whether a job completed after start, and no gateway has confirmed its commit.
+func (h *Host) HasUnconfirmedCompletion(start protocol.Time) bool {
+	for _, stored := range h.store.outputs {
+		if stored.isUnfetched() && stored.uncommittedSince > start {
 			return true
 		}
 	}
