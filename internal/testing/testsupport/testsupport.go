@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/floorguard/floorguard/internal/base/tcpport"
 	"github.com/floorguard/floorguard/internal/base/wait"
 )
 
@@ -43,14 +44,13 @@ func FindFreeAddresses(t testing.TB, count int) []string {
 	for _, block := range rand.Perm(blockCount) {
 		for offset := 0; offset < portsPerBlock && len(addresses) < count; offset++ {
 			address := net.JoinHostPort("127.0.0.1", strconv.Itoa(firstPort+block*portsPerBlock+offset))
-			listener, err := net.Listen("tcp", address)
 			if offset == 0 {
+				listener, err := net.Listen("tcp", address)
 				if err != nil {
 					break
 				}
 				t.Cleanup(func() { _ = listener.Close() })
-			} else if err == nil {
-				require.NoError(t, listener.Close())
+			} else if tcpport.CanListen(address) {
 				addresses = append(addresses, address)
 			}
 		}

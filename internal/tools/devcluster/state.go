@@ -12,6 +12,7 @@ import (
 	"strconv"
 
 	"github.com/floorguard/floorguard/internal/base/atomicfile"
+	"github.com/floorguard/floorguard/internal/base/tcpport"
 )
 
 const (
@@ -89,7 +90,7 @@ func (s *state) allocateAddresses(keys []string) error {
 			}
 			address := net.JoinHostPort("127.0.0.1", strconv.Itoa(firstPort+offset%portCount))
 			if offset%portsPerBlock != 0 {
-				if !assigned[address] && canListen(address) {
+				if !assigned[address] && tcpport.CanListen(address) {
 					s.Addresses[key] = address
 				}
 			} else if assigned[address] || !s.reserveBlock(address) {
@@ -112,9 +113,4 @@ func (s *state) releaseBlocks() {
 	for _, listener := range s.reservations {
 		_ = listener.Close() // An earlier call may have closed it.
 	}
-}
-
-func canListen(address string) bool {
-	listener, err := net.Listen("tcp", address)
-	return err == nil && listener.Close() == nil
 }
