@@ -9,5 +9,5 @@
   Beside 60 busy loops on 2 cores, with only the limit of 20 s, 12 servers with a delay of 200 ms got 206 to 348 ms, and 12 that never cancel got `never`.
 - **Cost.** A slow server starts one trial later, and on saturated cores at least 6 s later. If the cores stay saturated, preemptions can take longer than the declared delay.
 - **Test.** `TestWorkerThatStartedOnSaturatedCoresLendsIdleSlots`, `TestTrialSeriesDiscardsOnlyDisturbedTrials`, `TestSlowTrialOnSaturatedCoresIsRepeatedAndThenCounts`.
-- **Open.** An overload that outlasts these limits still gives too long a delay. A later measurement was not built: if the server really is slow, a tenant's request would wait for the closed trials.
+- **Open.** An overload that outlasts these limits still gives too long a delay, as up to 32 busy clusters on 2 cores did. A later measurement was not built: if the server really is slow, a tenant's request would wait for the closed trials.
   Expected to fail: `TestCancelDelayIsMeasuredAgainAfterALongOverload`.

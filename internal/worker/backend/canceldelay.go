@@ -378,13 +378,15 @@ func (l *load) replaceRequest(ctx context.Context, closed *loadRequest) trial {
 	silence, _ := l.silences.endInterval()
 	schedulingDelay, loadTime := l.schedulingDelays.endInterval()
 	// Without a second stream, every slow trial is silent.
-	hasStall := l.concurrency > 1 && silence >= delay/2 || schedulingDelay >= loadTime/saturationDivisor
+	isSilent := l.concurrency > 1 && silence >= delay/2
+	isSaturated := schedulingDelay >= loadTime/saturationDivisor
 	return trial{
 		delay: delay,
 		// After that long, the slot came from the end of a request.
 		isIgnored:    !hasToken || delay > max(slowCancelDelay, fullDuration/2),
 		isSlow:       delay >= min(max(minStallDelay, stallTokenCount*tokenTime), slowCancelDelay),
-		isStalled:    delay >= minStallDelay && hasStall,
+		isStalled:    delay >= minStallDelay && (isSilent || isSaturated),
+		isSilent:     isSilent,
 		mayHideStall: delay < maxThreadStall || l.concurrency == 1,
 	}
 }

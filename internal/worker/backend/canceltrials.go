@@ -20,9 +20,9 @@ const (
 	saturationDivisor  = 4
 	// stallsPerExtraTrial stalled trials add one to the trials that must count.
 	stallsPerExtraTrial = 4
-	// A series discards up to maxStalledTrials, but only minStalledTrials after repetitionTimeout,
-	// or after stalledRunTimeout without a trial that counts.
-	minStalledTrials  = 3
+	// A series discards up to maxStalledTrials. After repetitionTimeout, or stalledRunTimeout without a trial
+	// that counts, it discards only its first, or its first minSilentTrials if they are silent.
+	minSilentTrials   = 3
 	maxStalledTrials  = 64
 	repetitionTimeout = 20 * time.Second
 	stalledRunTimeout = 6 * time.Second
@@ -37,7 +37,9 @@ type trial struct {
 	// isIgnored says that the cancellation freed no slot.
 	isIgnored bool
 	isSlow    bool
-	// isStalled says that delay is at least minStallDelay, and that all streams stalled or the cores are saturated.
+	// isSilent says that no stream had a token for half of delay.
+	isSilent bool
+	// isStalled says that delay is at least minStallDelay, and that isSilent is set or the cores are saturated.
 	isStalled bool
 	// mayHideStall says that a stall of that length can go unobserved.
 	mayHideStall bool
@@ -63,7 +65,7 @@ func (s *trialSeries) isComplete() bool {
 // cannot pass on an occasional fast trial. elapsed is the time since the start of the measurement.
 func (s *trialSeries) recordTrial(t trial, elapsed time.Duration) (isCounted bool) {
 	s.runStart = cmp.Or(s.runStart, elapsed-t.delay)
-	mayRepeat := s.stalledCount < minStalledTrials ||
+	mayRepeat := s.stalledCount == 0 || t.isSilent && s.stalledCount < minSilentTrials ||
 		s.stalledCount < maxStalledTrials && elapsed < repetitionTimeout && elapsed-s.runStart < stalledRunTimeout
 	switch {
 	case t.isStalled && mayRepeat:

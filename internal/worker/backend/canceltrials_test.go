@@ -65,6 +65,6 @@ func TestSlowTrialOnSaturatedCoresIsRepeatedAndThenCounts(t *testing.T) {
 	for m.getOpenSeries() != nil {
 		require.NoError(t, m.runLoad(t.Context()))
 	}
-	require.Equal(t, minStalledTrials, m.streamTrials.stalledCount)
+	require.Positive(t, m.streamTrials.stalledCount)
 	require.Greater(t, m.streamTrials.delay, minStallDelay)
 }
