@@ -17,6 +17,8 @@ const (
 	// acceptsPerYield bounds the time for which accepting keeps a processor from the event loop. Each response that
 	// is delayed meanwhile makes an HTTP/1.1 client open another connection.
 	acceptsPerYield = 32
+	// deferredAcceptInterval separates the accepts of heavy sources while mustDeferHeavyAccepts.
+	deferredAcceptInterval = time.Millisecond
 	// maxCloseDelay limits the wait of CloseListener, which a flood could prolong.
 	maxCloseDelay = time.Second
 )
@@ -65,10 +67,23 @@ func (s *Server) acceptConns(listener net.Listener, isHeavy bool) {
 			}
 		}
 		s.startConn(conn, stale)
-		if acceptCount%acceptsPerYield == 0 {
+		if isHeavy && s.mustDeferHeavyAccepts() {
+			time.Sleep(deferredAcceptInterval)
+		} else if acceptCount%acceptsPerYield == 0 {
 			runtime.Gosched()
 		}
 	}
+}
+
+// mustDeferHeavyAccepts reports whether reserved connections need the time that accepting from heavy sources takes.
+// Those sources share one accept queue, so all must be background sources.
+func (s *Server) mustDeferHeavyAccepts() bool {
+	if !s.Loop.IsPreferredDelayed() {
+		return false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.sources.areAllHeavyBackground()
 }
 
 // CloseListener closes the listener of Serve once no connection waits to be accepted, since the kernel resets those.

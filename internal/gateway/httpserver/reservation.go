@@ -56,9 +56,9 @@ func (c *Conn) updateReservationLocked() {
 	if isReserved != c.isReserved && !c.isRemoved {
 		c.isReserved = isReserved
 		if isReserved {
-			c.source.unreservedCount.Add(-1)
+			c.source.reservedCount.Add(1)
 		} else {
-			c.source.unreservedCount.Add(1)
+			c.source.reservedCount.Add(-1)
 		}
 	}
 	c.socket.SetPriority(c.choosePriority())
@@ -69,6 +69,8 @@ func (c *Conn) choosePriority() eventloop.Priority {
 	switch {
 	case c.isReserved:
 		return eventloop.PriorityPreferred
+	case c.source.isBackground():
+		return eventloop.PriorityBackground
 	case c.failed || c.source.isHeavy.Load():
 		return eventloop.PriorityLow
 	}

@@ -28,7 +28,7 @@ type source struct {
 	key             sourceKey
 	connectionCount int
 	isHeavy         atomic.Bool
-	unreservedCount atomic.Int64
+	reservedCount   atomic.Int64
 }
 
 // sourceTable finds the heavy sources: those with many unreserved connections. Their new connections get
@@ -40,7 +40,21 @@ type sourceTable struct {
 }
 
 // getExcess returns the count by which the source's unreserved connections exceed its reserved ones.
-func (s *source) getExcess() int { return 2*int(s.unreservedCount.Load()) - s.connectionCount }
+func (s *source) getExcess() int { return s.connectionCount - 2*int(s.reservedCount.Load()) }
+
+// isBackground reports whether the source is heavy and has no reserved connection. With one it may
+// be a proxy, any of whose connections can carry an in-floor request.
+func (s *source) isBackground() bool { return s.isHeavy.Load() && s.reservedCount.Load() == 0 }
+
+// areAllHeavyBackground reports false without a heavy source, because a former one's connections may still be queued.
+func (t *sourceTable) areAllHeavyBackground() bool {
+	for _, from := range t.heavy {
+		if !from.isBackground() {
+			return false
+		}
+	}
+	return len(t.heavy) > 0
+}
 
 // getHeavyThreshold returns the excess above which a source is heavy. It is low, because that state costs nothing
 // without a flood, and because a flood's connections from before the change remain in the first queue.
@@ -54,7 +68,6 @@ func (t *sourceTable) addConnection(key sourceKey, heavyThreshold int) *source {
 		t.all[key] = from
 	}
 	from.connectionCount++
-	from.unreservedCount.Add(1)
 	if from.getExcess() > heavyThreshold && !from.isHeavy.Load() && len(t.heavy) < maxHeavySources {
 		from.isHeavy.Store(true)
 		t.heavy[key] = from
@@ -64,8 +77,8 @@ func (t *sourceTable) addConnection(key sourceKey, heavyThreshold int) *source {
 }
 
 func (t *sourceTable) removeConnection(from *source, isReserved bool) {
-	if !isReserved {
-		from.unreservedCount.Add(-1)
+	if isReserved {
+		from.reservedCount.Add(-1)
 	}
 	from.connectionCount--
 	if from.connectionCount == 0 && !from.isHeavy.Load() {

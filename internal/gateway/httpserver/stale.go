@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"cmp"
 	"runtime"
 	"time"
 )
@@ -26,14 +27,22 @@ func (s *Server) startConn(conn *Conn, stale chan<- *Conn) {
 
 // startStaleConns serves the connections from stale at a limited rate, until it is closed. Above its soft limit, a
 // server does not limit the rate: the waiting connections would keep newer ones from being accepted.
+// Except for heavy sources, the rate also holds if the sleeps end late. On a starved machine, the requests would
+// otherwise become too old to decide.
 func startStaleConns(stale <-chan *Conn) {
 	count := 0
+	var nextBatchTime time.Time // zero while no connection waits for the limit
 	for conn := range stale {
 		conn.start()
 		count++
-		if count >= staleBatchPerProcessor*runtime.GOMAXPROCS(0) && !conn.server.isAboveSoftLimit() {
+		isLimited := !conn.server.isAboveSoftLimit()
+		if isLimited && count >= staleBatchPerProcessor*runtime.GOMAXPROCS(0) {
 			count = 0
-			time.Sleep(staleBatchInterval)
+			nextBatchTime = cmp.Or(nextBatchTime, time.Now()).Add(staleBatchInterval)
+			time.Sleep(time.Until(nextBatchTime))
+		}
+		if !isLimited || len(stale) == 0 || conn.source.isHeavy.Load() {
+			nextBatchTime = time.Time{}
 		}
 	}
 }
