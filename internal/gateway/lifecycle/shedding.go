@@ -111,13 +111,15 @@ func (m *Machine) classifyAttempt(request *Request) (isShed bool) {
 }
 
 // getAttemptLimit returns the limit on the shard's undecided best-effort attempts under which request must fit.
-// It is the only test for overload: has the request waited too long in its socket, or would it for credit?
+// It is the only test for overload: do requests wait too long in their sockets, or would this one for credit?
 func (m *Machine) getAttemptLimit(request *Request) int {
 	s := request.session
 	switch {
 	case request.InputAge >= m.config.DecisionTimeout:
 		return 0
-	case request.InputAge > m.targetDelay:
+	case m.isSaturated() && s.attemptQuota.countByTenant[request.Attempt.Tenant] > 0:
+		return 0
+	case m.isSaturated() || request.InputAge > m.targetDelay:
 		return backloggedQuota
 	case m.uptime-s.repliedAt >= m.config.DecisionTimeout: // In an outage the answer is guard_unavailable.
 		return maxQuota
