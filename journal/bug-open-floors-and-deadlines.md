@@ -8,11 +8,12 @@
 | `TestMovedTenantOutlivesItsFormerShard` | Request IDs stay on the former shard, one of whose replicas must vouch that a new one is unused (`bug-moved-tenant-needs-former-majority.md`) | Yes |
 | `TestGatewayThatCannotReceiveUsesNoFloor` | The guard cannot know that its answer was lost (`floors-at-the-gateway.md`) | Yes: 380 of 400 |
 | `TestRepeatedLeaderPausesDelayNoRequest` | The failure timeout adapts to pauses (`leader-failure.md`) | Yes: 2 of 3 runs |
-| `TestOverloadedShardKeepsItsFloors`, `TestStarvedGatewayKeepsItsFloors` | One thread does the work, and it has too little time (`bug-overloaded-shard.md`, `peak-runs.md`, `packet-loss.md`) | Yes |
+| `TestOverloadedShardKeepsItsFloors`, `TestStarvedGatewayKeepsItsFloors` | One thread does the work, and it has too little time (`bug-overloaded-shard.md`, `bug-starved-gateway.md`, `peak-runs.md`, `packet-loss.md`) | Yes |
 | `TestFloodAboveAFloorMissesNoFloorOnASlowShard` | A contract's attempts need no credit until the leader states that the floor is full (`bug-overloaded-shard.md`) | Yes |
 | `TestFloodThroughHAProxyMissesNoFloor` | HAProxy cannot rank a connection before it has accepted it (`balancer.md`) | Only in a void run on 3 cores |
 | `TestFullAcceptQueueDelaysNoOtherRequest` | The kernel gives no arrival time for a connection that it dropped (`overload.md`) | Yes |
-| `TestPeakKeepsEveryPromise`, `TestSixHundredFortyGatewaysKeepEveryPromise`, `TestFloodOnSaturatedCoresDelaysNoContract`, `TestSlowdownOfWorkersDelaysNoRequest` | See `bug-peak-collapses-under-steal.md`, `peak-runs.md`, `relays.md`, `overload.md` and `scheduler-ablation.md` | Not run. Those files record the failures of their scenarios |
+| `TestFloodOnSaturatedCoresDelaysNoContract` | Refusing the flood saturates the cores too (`bug-flood-on-saturated-cores.md`) | Its scenario failed in `bench` |
+| `TestPeakKeepsEveryPromise`, `TestSixHundredFortyGatewaysKeepEveryPromise`, `TestSlowdownOfWorkersDelaysNoRequest` | See `bug-peak-collapses-under-steal.md`, `peak-runs.md`, `relays.md`, `overload.md` and `scheduler-ablation.md` | Not run. Those files record the failures of their scenarios |
 
 ## A former shard without a majority
 

@@ -64,3 +64,18 @@ No floor was missed, but P7 failed. A gateway sheds only a request that has itse
 [experiments/input-backlog.patch](../experiments/input-backlog.patch) sheds for the whole gateway while in-floor requests wait. In seven alternated pairs it had the lower p99 five times, passed P7 once against never,
 and completed as little as half as many requests. **Wrong guess: that a refusal is cheap.** On loopback, the client's socket is half of a gateway's time, so a refusal with one retry costs more than a completion.
 The generator also shares connections among tenants, as a proxy does, so their priorities cannot help. Not adopted. Where links to workers cost more, it may gain.
+
+## Late requests without a fault
+
+`TestSixHundredFortyGatewaysKeepEveryPromise` needs 32 idle cores, and was not run. A quarter of its scenario ran on 7 cores of a guest with load averages of 50 to 90: 160 gateways, 5,000 workers, 3 guards,
+2 shards and 2,250 requests/s. No run missed a floor. The listed late requests arrived within 60 ms of the start of `steady`, where the contracts' load begins and `bench` scrapes all nodes.
+
+| Build | On time in `steady`, each run | Added p99, ms |
+|---|---|---|
+| Unchanged | 99.3, 99.9 (both fail), 100% | 197, 167, 114 |
+| `bench` scrapes no gateway | 100% in all three | 42, 56, 33 |
+| `bench` scrapes nodes 10 ms apart instead of 0.5 ms | 87% | 506 |
+| A node answers `/metrics` uncompressed, after a random delay of up to 500 ms | 79, 97.5, 100% | 628, 221, 26 |
+
+So the scrapes are the likely cause on one machine. In a profile they took about 2 cores for 0.3 s, of the 2 that were idle, and the gateways run at nice 10 there. Spreading them did not help, and nothing was adopted.
+This does not explain the runs on separate machines, nor the floors that a step missed there. `bug-flood-on-saturated-cores.md` has a later form of the shedding above, which has not run with many gateways.
