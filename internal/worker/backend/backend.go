@@ -38,6 +38,8 @@ type Backend struct {
 	profile atomic.Pointer[profile]
 	// probeDue wakes runProbes.
 	probeDue chan struct{}
+	// ollamaAliases caches isOllamaAlias by name and digest, because /api/show parses a model's file.
+	ollamaAliases sync.Map
 
 	// The driver protects the fields below.
 	calls map[*call]struct{} // the open requests

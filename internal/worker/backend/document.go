@@ -59,10 +59,16 @@ func (d *document) parse(data []byte) error {
 	return nil
 }
 
+// isOllamaToolCall reports a unary response that has a finish_reason even if Ollama aborted the generation.
+func (d *document) isOllamaToolCall() bool {
+	return d.choices.Get("0.finish_reason").Str == "tool_calls" &&
+		gjson.Get(d.object, "system_fingerprint").Str == "fp_ollama"
+}
+
 // edits are changes to the members of a document. model and usage are JSON values, or "" for no change.
 type edits struct {
-	model, usage                               string
-	dropUsage, dropTimings, dropPromptProgress bool
+	model, usage                                            string
+	dropUsage, dropTimings, dropVerbose, dropPromptProgress bool
 }
 
 func (d *document) appendEdited(output []byte, changes edits) []byte {
@@ -74,7 +80,8 @@ func (d *document) appendEdited(output []byte, changes edits) []byte {
 	for _, member := range d.members {
 		switch {
 		case member.name == "usage" && changes.dropUsage, member.name == "timings" && changes.dropTimings,
-			member.name == "prompt_progress" && changes.dropPromptProgress:
+			member.name == "prompt_progress" && changes.dropPromptProgress,
+			member.name == "__verbose" && changes.dropVerbose:
 			continue
 		case member.name == "usage":
 			member.value = cmp.Or(changes.usage, member.value)

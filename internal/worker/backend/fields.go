@@ -53,6 +53,8 @@ func (b *Backend) isForwardedField(name string) bool {
 
 // separateCache keeps the server from reusing another tenant's prompt, which cached_tokens and the latency would show.
 func (o *jsonObject) separateCache(p *profile, tenant protocol.TenantID) {
+	o.clearMediaUUIDs("messages")
+	o.clearMediaUUIDs("input")
 	ownSalt := o.getField(cacheSaltField)
 	o.deleteFields(cacheSaltField)
 	switch {

@@ -16,8 +16,8 @@ import (
 const maxIncompleteCharacterTokens = utf8.UTFMax - 1
 
 // handlePromptProgress takes an event with which llama.cpp reports a batch of the prompt. The first one may echo
-// a final assistant message. None is counted: an echo is not generated, and the timings can be those of the
-// slot's previous request.
+// a final assistant message. None is counted: an echo is not generated, and the timings and verbose output
+// can be those of the slot's previous request, so no tenant receives them.
 func (r *relay) handlePromptProgress(scratch *eventScratch) {
 	r.backend.driver.Update(func(now protocol.Time, _ *core.Host) { r.backend.lastProgress = now })
 	isHidden := r.request.hidesPromptProgress
@@ -28,7 +28,9 @@ func (r *relay) handlePromptProgress(scratch *eventScratch) {
 		}
 		r.echoedChoices = append(r.echoedChoices, choice.Get("index").Int())
 	}
-	scratch.encodeEvent(edits{model: r.backend.publicModelJSON, dropTimings: isHidden, dropPromptProgress: isHidden})
+	scratch.encodeEvent(edits{
+		model: r.backend.publicModelJSON, dropTimings: true, dropVerbose: true, dropPromptProgress: isHidden,
+	})
 	r.emitEvent(scratch.edited, false)
 }
 

@@ -198,3 +198,29 @@ func TestCancelledJobDoesNotWaitForItsResponseToBeParsed(t *testing.T) {
 	require.Equal(t, protocol.CodeCancelled, result.Outcome.Cause)
 	require.False(t, result.Outcome.Billed)
 }
+
+func TestProgressEventOmitsThePreviousRequestsCounts(t *testing.T) {
+	const progressEvent = `data: {"choices":[{"text":""}],"prompt_progress":{"total":9},` +
+		`"timings":{"predicted_n":777},"__verbose":{"tokens_predicted":777}}` + "\n\n"
+	const finalEvent = `data: {"choices":[{"text":"a","finish_reason":"stop"}]}` + "\n\n"
+	f := startReplyingFixture(t, http.StatusOK, progressEvent+finalEvent+doneEvent)
+	_, stream := f.runChat(`{"stream":true,"return_progress":true,"timings_per_token":true,"verbose":true}`)
+	require.Contains(t, stream, `"prompt_progress":{"total":9}`)
+	require.NotContains(t, stream, "777")
+}
+
+// The host bills a cancelled job for the tokens of its completion, whatever ended the exchange.
+func TestClientErrorEventKeepsTheTokenCounts(t *testing.T) {
+	request := &rewrittenRequest{profile: new(profile), message: message{isStream: true}}
+	r := &relay{
+		backend: new(Backend), call: &call{job: new(core.Job)}, request: request,
+		counter: newTokenCounter(request), head: httpclient.Head{Status: http.StatusOK}, firstToken: time.Second,
+	}
+	event, err := parseDocument([]byte(`{"choices":[{"text":"a b c"}]}`))
+	require.NoError(t, err)
+	_, err = r.counter.addDocument(&event)
+	require.NoError(t, err)
+	completion := r.buildCompletion(r.handleEvent([]byte(`{"error":{"code":499}}`)))
+	require.EqualValues(t, 499, completion.BackendStatus)
+	require.Equal(t, core.Tokens{Completion: 3, IsEstimated: true}, completion.Tokens)
+}

@@ -61,9 +61,10 @@ func (b *Backend) learnProgressSource(ctx context.Context, p *profile) {
 		p.progress = progressVLLM
 	} else if metrics != "" {
 		p.progress = progressSGLang
-	} else if model, _ := b.findOllamaModel(ctx); model.Exists() {
+	} else if models := b.fetchOllamaModels(ctx); models.IsArray() {
+		b.ollamaAliases.Clear()
 		p.progress = progressOllama
-		p.contextTokens = model.Get("context_length").Int()
+		p.contextTokens = b.findOllamaModel(ctx, models).Get("context_length").Int()
 	}
 }
 
@@ -84,29 +85,6 @@ func (b *Backend) readCounters(ctx context.Context, source progressSource) strin
 	case progressNone, progressOllama:
 	}
 	return counters.String()
-}
-
-// findOllamaModel returns the model's entry among those in memory. hasList is false if the server gave no list.
-func (b *Backend) findOllamaModel(ctx context.Context) (entry gjson.Result, hasList bool) {
-	models := gjson.Get(b.fetchStatus(ctx, "/api/ps"), "models")
-	for _, model := range models.Array() {
-		name := strings.TrimSuffix(model.Get("name").Str, ":latest")
-		if strings.EqualFold(name, strings.TrimSuffix(b.getServerModel(), ":latest")) {
-			return model, true
-		}
-	}
-	return gjson.Result{}, models.IsArray()
-}
-
-// readOllamaModelState reports whether the model is not in memory, or is listed without a fixed expiry.
-// It has none from the start of a load until the first moment without a request.
-func (b *Backend) readOllamaModelState(ctx context.Context) (isAbsent, hasMovingExpiry bool) {
-	first, hasList := b.findOllamaModel(ctx)
-	if !first.Exists() {
-		return hasList, false
-	}
-	second, hasList := b.findOllamaModel(ctx)
-	return false, hasList && first.Get("expires_at").Str != second.Get("expires_at").Str
 }
 
 // pingOllamaRunner extends the health check of a silent Ollama to the process that runs the model. For a request

@@ -143,10 +143,10 @@ func (r *relay) buildCompletion(err error) (completion core.Completion) {
 			completion = core.Completion{Failed: true} // The server has run the earlier parts.
 		}
 	}
-	if completion.BackendStatus != 0 {
-		return completion
+	if completion.BackendStatus != 0 && r.firstToken == 0 {
+		return completion // Without content, not even a cancelled job is billed.
 	}
-	if err != nil && !errors.Is(err, net.ErrClosed) {
+	if err != nil && completion.BackendStatus == 0 && !errors.Is(err, net.ErrClosed) {
 		b.logger.Warn("backend request failed", "ticket", string(job.Ticket.AppendText(nil, job.Shard)), "error", err)
 	}
 	completion.Tokens = r.counter.getTokens()
@@ -171,6 +171,9 @@ func (r *relay) finishUnary() error {
 	}
 	if err := r.counter.checkFinished(); err != nil {
 		return err
+	}
+	if !r.counter.hasPromptCount && d.isOllamaToolCall() {
+		return errors.New("the server aborted the generation after a tool call: the response has no token counts")
 	}
 	received := r.body
 	switch model := r.backend.publicModelJSON; {

@@ -11,6 +11,9 @@ import (
 	"github.com/floorguard/floorguard/internal/worker/core"
 )
 
+// minOllamaContextTokens is the lower bound of a context length that Ollama did not report.
+const minOllamaContextTokens = 4
+
 // tokenCounter adds up the tokens of one response over all its choices and prompts. A count that the server
 // reports replaces the estimate from the content so far.
 type tokenCounter struct {
@@ -296,15 +299,21 @@ func estimatePromptTokens(request *rewrittenRequest) uint32 {
 	var count int64
 	body := aliasString(request.body)
 	contextTokens := request.profile.contextTokens
+	if request.profile.progress == progressOllama {
+		contextTokens = max(contextTokens, minOllamaContextTokens)
+	}
 	switch request.path {
 	case protocol.EndpointPaths[protocol.EndpointChatCompletions]:
 		for _, message := range gjson.Get(body, "messages").ForEach {
+			content := message.Get("content")
 			if contextTokens > 0 {
-				count = 0 // Ollama drops whole messages that do not fit, and always keeps the last.
+				// Ollama makes a message of each content part, drops those that do not fit, and always keeps the last.
+				count = 0
+				content = getLastPart(content)
 			}
 			// A template may omit any other field, and the reasoning within an assistant's content.
 			if message.Get("role").Str != "assistant" {
-				count += estimateContentTokens(message.Get("content"), true)
+				count += estimateContentTokens(content, true)
 			}
 		}
 	case protocol.EndpointPaths[protocol.EndpointCompletions]:
@@ -317,6 +326,17 @@ func estimatePromptTokens(request *rewrittenRequest) uint32 {
 		count = min(count, contextTokens/2)
 	}
 	return uint32(min(count, math.MaxUint32))
+}
+
+// getLastPart returns the last element of content if that is a list, and otherwise content.
+func getLastPart(content gjson.Result) (last gjson.Result) {
+	if !content.IsArray() {
+		return content
+	}
+	for _, part := range content.ForEach {
+		last = part
+	}
+	return last
 }
 
 // estimateContentTokens returns a lower bound of the tokens of a text, a token ID, a content part, or a list of those.
