@@ -29,7 +29,7 @@ func (o *jsonObject) checkFatalInputs(p *profile, endpoint protocol.Endpoint) er
 	checker.checkNestedSchemas(gjson.Parse(o.getField("response_format")), 1)
 	checker.checkSchema(gjson.Parse(o.getField("json_schema")))
 	if o.hasConstrainedOutput() { // Otherwise the tools are only text in the prompt.
-		o.rewritePatterns("tools", true)
+		// Their patterns are not rewritten: that would change the prompt, and so its admitted size and its bill.
 		for _, tool := range gjson.Parse(o.getField("tools")).ForEach {
 			checker.checkNestedSchemas(tool, 1)
 		}

@@ -221,3 +221,19 @@ func TestOutputOfLlamaCppMatchesAPatternWithAnAssertion(t *testing.T) {
 		})
 	}
 }
+
+func TestToolCallOfLlamaCppMatchesItsPattern(t *testing.T) {
+	t.Parallel()
+	const reason = "the argument violates its pattern"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		f := startToolCallFixture(t)
+		generateArgument := func(pattern string) string {
+			result, _ := f.runChat(formatToolChat(pattern))
+			arguments := gjson.GetBytes(result.Body, "choices.0.message.tool_calls.0.function.arguments")
+			require.True(t, arguments.Exists(), "%s", result.Body)
+			return gjson.Get(arguments.Str, "a").Str
+		}
+		require.Equal(t, "xyz", generateArgument(`^xyz[.]?$`))
+		require.Equal(t, "xyz", generateArgument(`^xyz\.?$`), reason)
+	})
+}

@@ -79,3 +79,29 @@ func TestOnlyThePatternsOfSchemasAreRewritten(t *testing.T) {
 	fields.rewritePatterns("tools", true)
 	require.Equal(t, fmt.Sprintf(format, `^a+$`), fields.getField("tools"))
 }
+
+// startToolCallFixture has llama.cpp with a template in which the single token "<" starts a call.
+func startToolCallFixture(t *testing.T) *fixture {
+	config, _ := startLlamaServer(t, "--override-kv", "tokenizer.ggml.add_space_prefix=bool:false",
+		"--jinja", "--chat-template", strings.ReplaceAll(toolCallTemplate, `<tool_call>\n`, "<"))
+	return startFixture(t, config, 2, time.Second)
+}
+
+// formatToolChat returns a chat that must call a tool, with a bias for the quotation mark and the start of a call.
+func formatToolChat(pattern string) string {
+	return llamaChat + `"max_tokens":100,"tool_choice":"required","logit_bias":{"37":50,"63":100},"tools":[{` +
+		`"type":"function","function":{"name":"f","parameters":{"type":"object","required":["a"],` +
+		fmt.Sprintf(`"properties":{"a":{"type":"string","pattern":%q}}}}}]}`, pattern)
+}
+
+func TestToolPatternAddsNoPromptTokens(t *testing.T) {
+	t.Parallel()
+	f := startToolCallFixture(t)
+	body := strings.Replace(formatToolChat(`^\S+@\S+\.\S+$`), `"max_tokens":100`, `"max_tokens":1`, 1)
+	request := message{path: protocol.EndpointPaths[protocol.EndpointChatCompletions], body: []byte(body)}
+	direct, err := f.backend.client.fetchReply(t.Context(), request, time.Minute)
+	require.NoError(t, err)
+	result, _ := f.runChat(body)
+	require.True(t, result.Outcome.Billed, "%s", result.Body)
+	require.EqualValues(t, gjson.GetBytes(direct.body, "usage.prompt_tokens").Int(), result.Outcome.PromptTokens)
+}
