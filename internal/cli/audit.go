@@ -51,9 +51,25 @@ func newAuditExportCommand() *cobra.Command {
 		if err := log.Export(command.Context(), *query, output); err != nil {
 			return err
 		}
-		return log.CheckRangeEnd(command.Context(), *query)
+		return errors.Join(log.CheckRangeEnd(command.Context(), *query), checkLostData(command, log, *query))
 	}
 	return command
+}
+
+// checkLostData fails if a restore may have lost a part of a stated range. An export of the whole history, or
+// from a cursor, does not fail, because it would fail forever.
+func checkLostData(command *cobra.Command, log *audit.Log, query audit.Query) error {
+	hasLostData, err := log.HasLostData(query)
+	if !hasLostData || query.After != "" {
+		return err
+	}
+	const message = "the output may be incomplete: a restore may have lost records of this range; " +
+		"the 'restore' record of an export without filters has the period"
+	if query.From.IsZero() && query.To.IsZero() {
+		command.PrintErrln(message)
+		return nil
+	}
+	return errors.New(message)
 }
 
 func newAuditVerifyCommand() *cobra.Command {

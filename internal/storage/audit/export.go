@@ -35,6 +35,12 @@ func (l *Log) Export(ctx context.Context, query Query, output io.Writer) error {
 	return nil
 }
 
+// HasLostData reports whether a restore may have lost records in the range of query.
+func (l *Log) HasLostData(query Query) (bool, error) {
+	selected, err := l.resolveQuery(query)
+	return err == nil && l.control.hasLossBetween(selected.from, selected.to), err
+}
+
 // lineWriter appends the records of one entry. It avoids reflection, which would
 // take most of an export's time.
 type lineWriter struct {

@@ -135,7 +135,7 @@ func writePrunedFile(path string, prunedIndex uint64, value any) error {
 		return err
 	}
 	content := EntryRange{prunedIndex, prunedIndex, []wal.Entry{{Index: prunedIndex, Data: data}}}
-	return atomicfile.Write(path, content.Encode(), 0o600)
+	return atomicfile.WriteWithDirectoryOwner(path, content.Encode(), 0o600)
 }
 
 // isOfAnotherTenant reports whether ticket id, whose admission was pruned, is known not to be of the selected tenant.

@@ -304,6 +304,7 @@ func Prune(ctx context.Context, sourceDirectory, archiveDirectory string) (remov
 	if err != nil {
 		return 0, err
 	}
+	source.inheritsOwner = true
 	return source.pruneSegments(ctx, archive)
 }
 

@@ -149,6 +149,8 @@ type directory struct {
 	fileSystem vfs.FS
 	path       string
 	faults     *Faults
+	// inheritsOwner applies atomicfile.InheritOwner to new files.
+	inheritsOwner bool
 }
 
 func (d directory) getPath(name string) string { return filepath.Join(d.path, name) }
@@ -260,7 +262,10 @@ func (d directory) writeTemporaryFile(ctx context.Context, name string, write fu
 		return "", err
 	}
 	writer := bufio.NewWriterSize(&pacedWriter{ctx: ctx, file: file, faults: d.faults}, 64<<10)
-	if err = write(writer); err == nil {
+	if err = write(writer); err == nil && d.inheritsOwner {
+		err = atomicfile.InheritOwner(file.Fd(), d.path)
+	}
+	if err == nil {
 		err = errors.Join(writer.Flush(), file.Sync())
 	}
 	if err = errors.Join(err, file.Close()); err != nil {

@@ -1,0 +1,8 @@
+# An export of a period that a restore had lost was empty and silent
+
+- **Found by** an independent tester (a model) of the operator's tools.
+- **Symptom.** `audit export --request-id` with that range printed nothing for a completed request, and exited with 0.
+- **Cause.** Only `usage` and `report` compared their range with the restores. The `restore` record is after the range.
+- **Fix.** An export of a stated range fails after its output. One of the whole history prints the same message and succeeds, since it could otherwise never succeed again.
+- **Cost.** A script that exports such a range must accept exit status 1.
+- **Test.** `TestExportOfALostPeriodFails`, `TestPeriodThatARestoreLostIsNotFinal`.
