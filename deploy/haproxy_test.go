@@ -29,6 +29,7 @@ const haproxyMaxConnections = 200
 // startGatewayStub serves a real operations server with the given weight, and an API that answers with name.
 // On /endless, output follows until the client leaves. /pending never answers, and counts in pendingCount until then.
 // /connection answers with the address of HAProxy's connection, once the request body has ended.
+// /truncated closes the connection within a chunked body.
 // It returns the rest of a server line.
 func startGatewayStub(t *testing.T, name string, weight, pendingCount *atomic.Int64) string {
 	operations := ops.New()
@@ -42,6 +43,10 @@ func startGatewayStub(t *testing.T, name string, weight, pendingCount *atomic.In
 			for err := error(nil); err == nil; {
 				_, err = writer.Write(make([]byte, 64<<10))
 			}
+		case "/truncated":
+			_, _ = io.WriteString(writer, "data: {}\n\n")
+			_ = http.NewResponseController(writer).Flush()
+			panic(http.ErrAbortHandler)
 		case "/pending":
 			// Over HTTP/1.1, net/http detects a disconnect only after the request body has been read.
 			_, _ = io.Copy(io.Discard, request.Body)
@@ -192,5 +197,25 @@ func TestHAProxyFollowsTheWeights(t *testing.T) {
 			count := countFirst()
 			return count >= step.minCount && count <= step.maxCount
 		})
+	}
+}
+
+func TestHAProxyShowsNoTruncatedStreamAsComplete(t *testing.T) {
+	url := startHAProxy(t, new(atomic.Int64), new(atomic.Int64), new(atomic.Int64))
+	require.Contains(t, deploy.HAProxyConfig, `"ssl crt FILE alpn http/1.1"`)
+	for _, isHTTP2 := range []bool{false, true} {
+		transport := &http.Transport{Protocols: new(http.Protocols)}
+		transport.Protocols.SetHTTP1(!isHTTP2)
+		transport.Protocols.SetUnencryptedHTTP2(isHTTP2)
+		t.Cleanup(transport.CloseIdleConnections)
+		response, err := (&http.Client{Transport: transport, Timeout: time.Minute}).Get(url + "/truncated")
+		require.NoError(t, err)
+		_, err = io.ReadAll(response.Body)
+		require.NoError(t, response.Body.Close())
+		if isHTTP2 {
+			require.Equal(t, http.StatusHTTPVersionNotSupported, response.StatusCode, "read error: %v", err)
+		} else {
+			require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+		}
 	}
 }

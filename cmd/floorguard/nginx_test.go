@@ -1,9 +1,13 @@
 package main
 
 import (
+	"bufio"
+	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -58,4 +62,27 @@ func TestNginxAvoidsAPausedGateway(t *testing.T) {
 			require.Equal(t, http.StatusOK, postEmptyBody(t, url))
 		}
 	})
+}
+
+// A gateway refuses a stream over HTTP/1.0, where a truncated one looks complete.
+func TestNginxPreservesTheClientsHTTP10Version(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		writer.Header().Set("Request", fmt.Sprintf("%s %s %s %s", request.Method, request.RequestURI, request.Proto, body))
+	}))
+	t.Cleanup(server.Close)
+	url := startNginx(t, server.Listener.Addr().String(), server.Listener.Addr().String())
+	for _, version := range []string{"1.1", "1.0", "1.1"} {
+		conn, err := net.Dial("tcp", strings.TrimPrefix(url, "http://"))
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = conn.Close() })
+		requestLine := "POST /a%2F%2Fb?wait=1s HTTP/" + version
+		_, err = io.WriteString(conn, requestLine+"\r\nHost: a\r\nContent-Length: 2\r\n\r\n{}")
+		require.NoError(t, err)
+		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusOK, response.StatusCode)
+		require.Equal(t, requestLine+" {}", response.Header.Get("Request"))
+	}
 }
