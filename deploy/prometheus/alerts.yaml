@@ -18,13 +18,21 @@ groups:
           summary: "Capacity of {{ $labels.model }} is under 1.25 times its floors"
           runbook: docs/runbooks.md#floorguardthinheadroom
       - alert: FloorguardFloorMissed
-        expr: max by (tenant, model) (increase(floorguard_floor_missed_total[5m])) > 0
+        # increase() needs a sample from before the misses, which a long outage of the guards does not leave.
+        # The age covers that. The last line excludes misses that were counted before Prometheus started.
+        expr: >
+          max by (tenant, model) (increase(floorguard_floor_missed_total[5m])) > 0
+          or max by (tenant, model) (floorguard_floor_missed_total and floorguard_floor_missed_age_seconds < 300)
+          and on () (up{job="floorguard"} offset 5m or min_over_time(up{job="floorguard"}[5m]) == 0)
         labels: {severity: critical}
         annotations:
           summary: "In-floor requests of {{ $labels.tenant }} were not admitted"
           runbook: docs/runbooks.md#floorguardfloormissed
       - alert: FloorguardFloorUnknown
-        expr: max by (tenant, model) (increase(floorguard_floor_unknown_total[5m])) > 0
+        expr: >
+          max by (tenant, model) (increase(floorguard_floor_unknown_total[5m])) > 0
+          or max by (tenant, model) (floorguard_floor_unknown_total and floorguard_floor_unknown_age_seconds < 300)
+          and on () (up{job="floorguard"} offset 5m or min_over_time(up{job="floorguard"}[5m]) == 0)
         labels: {severity: critical}
         annotations:
           summary: "Requests of {{ $labels.tenant }} that may be in-floor got guard_unavailable"
@@ -53,7 +61,9 @@ groups:
           summary: "{{ $labels.group }} lacks a gateway's counts, so missed floors may be hidden"
           runbook: docs/runbooks.md#floorguardcountsincomplete
       - alert: FloorguardNoLeader
-        expr: max by (group) (floorguard_is_leader) == 0 or max by (group) (floorguard_has_leader) == 0
+        expr: >
+          max by (group) (floorguard_is_leader) == 0 or max by (group) (floorguard_has_leader) == 0
+          or max by (group) (floorguard_reachable_replicas) == 0 unless on (group) floorguard_is_leader
         for: 10s
         labels: {severity: critical}
         annotations:

@@ -207,3 +207,59 @@ tests:
             exp_annotations:
               summary: The ledger on g refused a decision of its own leader
               runbook: docs/runbooks.md#floorguardvoideddecision
+  - name: all guards of a shard are down
+    interval: 1m
+    input_series:
+      - {series: 'floorguard_is_leader{group="shard-1",instance="b"}', values: 1x9 stale}
+      - {series: 'floorguard_reachable_replicas{group="shard-1",instance="a"}', values: 3x9 0x20}
+      # The guards of shard-2 have not been scraped, and shard-3 has a leader that guard a does not reach.
+      - {series: 'floorguard_reachable_replicas{group="shard-2",instance="a"}', values: 3x30}
+      - {series: 'floorguard_reachable_replicas{group="shard-3",instance="a"}', values: 0x30}
+      - {series: 'floorguard_is_leader{group="shard-3",instance="c"}', values: 1x30}
+    alert_rule_test:
+      - {alertname: FloorguardNoLeader, eval_time: 9m}
+      - alertname: FloorguardNoLeader
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: critical, group: shard-1}
+            exp_annotations:
+              summary: shard-1 has no leader
+              runbook: docs/runbooks.md#floorguardnoleader
+  - name: the first sample after a long outage has all misses
+    interval: 1m
+    input_series:
+      # The guard returns at a new address, so its up series has no 0.
+      - {series: 'up{job="floorguard",instance="gateway"}', values: 1x40}
+      - &missed {series: 'floorguard_floor_missed_total{tenant="a",model="m"}', values: _x29 7x10}
+      - &missed_age {series: 'floorguard_floor_missed_age_seconds{tenant="a",model="m"}', values: _x29 5+60x10}
+      - &unknown {series: 'floorguard_floor_unknown_total{tenant="a",model="m"}', values: _x29 7x10}
+      - &unknown_age {series: 'floorguard_floor_unknown_age_seconds{tenant="a",model="m"}', values: _x29 5+60x10}
+    alert_rule_test: &outage_alerts
+      - alertname: FloorguardFloorMissed
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: critical, model: m, tenant: a}
+            exp_annotations:
+              summary: In-floor requests of a were not admitted
+              runbook: docs/runbooks.md#floorguardfloormissed
+      - alertname: FloorguardFloorUnknown
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: critical, model: m, tenant: a}
+            exp_annotations:
+              summary: Requests of a that may be in-floor got guard_unavailable
+              runbook: docs/runbooks.md#floorguardfloorunknown
+      - {alertname: FloorguardFloorMissed, eval_time: 35m}
+      - {alertname: FloorguardFloorUnknown, eval_time: 35m}
+  - name: Prometheus starts during that outage
+    interval: 1m
+    input_series: [{series: 'up{job="floorguard"}', values: _x27 0 0 1x10}, *missed, *missed_age, *unknown, *unknown_age]
+    alert_rule_test: *outage_alerts
+  - name: Prometheus starts after the misses
+    interval: 1m
+    input_series: [{series: 'up{job="floorguard"}', values: _x29 1x10}, *missed, *missed_age, *unknown, *unknown_age]
+    alert_rule_test:
+      - {alertname: FloorguardFloorMissed, eval_time: 30m}
+      - {alertname: FloorguardFloorUnknown, eval_time: 30m}
+      - {alertname: FloorguardFloorMissed, eval_time: 34m}
+      - {alertname: FloorguardFloorUnknown, eval_time: 34m}

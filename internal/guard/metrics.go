@@ -1,7 +1,9 @@
 package guard
 
 import (
+	"math"
 	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -18,6 +20,8 @@ var (
 	conformingDesc     = newContractDesc("conforming_total", "Conforming requests that have ended.")
 	deadlineMissedDesc = newContractDesc("deadline_missed_total", "Conforming requests that failed or ended late.")
 	overdueDesc        = newContractDesc("overdue_requests", "Conforming requests that are open past their deadline.")
+	missedAgeDesc      = newContractDesc("floor_missed_age_seconds", "Time since floor_missed_total last increased.")
+	unknownAgeDesc     = newContractDesc("floor_unknown_age_seconds", "Time since floor_unknown_total last increased.")
 )
 
 func newContractDesc(name, help string) *prometheus.Desc {
@@ -26,6 +30,9 @@ func newContractDesc(name, help string) *prometheus.Desc {
 
 // exportedBucketCount latency buckets reach 17 minutes, beyond the default request_timeout.
 const exportedBucketCount = 80
+
+// maxReachableCatalogLag is how far the catalog in a reachable peer's last pong may be behind the local one.
+const maxReachableCatalogLag = 3 * time.Second
 
 // Describe implements prometheus.Collector. The metrics depend on the catalog, so none is declared.
 func (n *Node) Describe(chan<- *prometheus.Desc) {}
@@ -58,6 +65,7 @@ func (w metricWriter) writeCounter(name, help string, value uint64, labels ...st
 func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 	w := metricWriter(metrics)
 	n.collectModels(w)
+	n.collectReachableReplicas(w)
 	gatewayCount := 0
 	for _, gateway := range n.ListGateways() {
 		if gateway.IsLive() {
@@ -65,7 +73,10 @@ func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 		}
 	}
 	w.writeGauge("live_gateways", "Gateways with a recent ping at this guard.", float64(gatewayCount))
-	summaries := map[protocol.ShardID]*stats.Summary{}
+	n.contractCounters.mutex.Lock()
+	summaries := n.summarizeShards()
+	n.collectContracts(w, summaries)
+	n.contractCounters.mutex.Unlock()
 	for _, number := range n.listGroups() {
 		group, name := n.GetGroup(number), protocol.GetGroupName(number)
 		if group == nil {
@@ -86,12 +97,12 @@ func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 		if number == protocol.ControlGroup {
 			w.writeGauge("disk_free_bytes", "Free space of the data directory.", float64(status.DiskFreeBytes))
 		} else if host := n.getShard(protocol.ShardID(number - 1)); host != nil {
-			if counts := n.GetShardStats(host.id); counts != nil {
-				if first := summaries[0]; first != nil && counts.Silences.HasInheritedGap(first.Silences, n.Now().Window()) {
+			if counts := summaries[host.id]; counts != nil {
+				first := summaries[0]
+				if host.id != 0 && first != nil && counts.Silences.HasInheritedGap(first.Silences, n.Now().Window()) {
 					counts.IsIncomplete = true
 				}
 				n.collectShard(w, name, counts)
-				summaries[host.id] = counts
 			}
 			host.stageHistograms.Collect(metrics)
 			calls := host.learner.GetStatistics()
@@ -103,7 +114,6 @@ func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 			}
 		}
 	}
-	n.collectContracts(w, summaries)
 	w.writeCounter(
 		"voided_decisions_total",
 		"Decisions that the ledger refused before they were logged; any is a bug.",
@@ -153,6 +163,24 @@ func (n *Node) collectModels(w metricWriter) {
 			"model",
 			model.Name,
 		)
+	}
+}
+
+// collectReachableReplicas also covers the shards of other guards, which have no other series while those are down.
+func (n *Node) collectReachableReplicas(w metricWriter) {
+	current := n.GetCatalog()
+	if !routing.IsCatalogFresh(n.Now(), current.Time) {
+		return
+	}
+	for _, shard := range current.Shards {
+		replicaCount := 0
+		for _, member := range shard.Replicas {
+			if member == n.self || n.peers.getCatalogTime(member) > current.Time.Add(-maxReachableCatalogLag) {
+				replicaCount++
+			}
+		}
+		w.writeGauge("reachable_replicas", "Replicas whose guards answer this guard and have a current catalog.",
+			float64(replicaCount), "group", protocol.GetGroupName(shard.ID.Group()))
 	}
 }
 
@@ -216,22 +244,14 @@ func (n *Node) collectShard(w metricWriter, group string, counts *stats.Summary)
 
 // collectContracts also covers the contracts without a request, since a rate needs a sample before the first miss.
 // A moved tenant's values are sums over the local replicas of the shards that have owned it.
+// The caller holds contractCounters.mutex.
 func (n *Node) collectContracts(w metricWriter, summaries map[protocol.ShardID]*stats.Summary) {
-	type contractKey struct {
-		tenant protocol.TenantID
-		model  protocol.ModelID
-	}
-	sums := map[contractKey]stats.Contract{}
+	now := n.time.getMonotonic()
+	n.contractCounters.addIncreases(now, summaries)
+	overdueCounts := map[contractKey]uint64{}
 	for _, summary := range summaries {
 		for _, contract := range summary.Contracts {
-			key := contractKey{contract.Tenant, contract.Model}
-			sum := sums[key]
-			sum.Totals.FloorMissed += contract.Totals.FloorMissed
-			sum.Totals.FloorUnknown += contract.Totals.FloorUnknown
-			sum.Totals.Conforming += contract.Totals.Conforming
-			sum.Totals.DeadlineMissed += contract.Totals.DeadlineMissed
-			sum.Overdue += contract.Overdue
-			sums[key] = sum
+			overdueCounts[contractKey{contract.Tenant, contract.Model}] += contract.Overdue
 		}
 	}
 	current := n.GetCatalog()
@@ -241,14 +261,25 @@ func (n *Node) collectContracts(w metricWriter, summaries map[protocol.ShardID]*
 		if !slices.ContainsFunc(current.ListOwners(tenant), isLocal) {
 			continue
 		}
-		write := func(desc *prometheus.Desc, kind prometheus.ValueType, value uint64) {
-			w <- prometheus.MustNewConstMetric(desc, kind, float64(value), tenant.Name, current.GetModel(contract.Model).Name)
+		write := func(desc *prometheus.Desc, kind prometheus.ValueType, value float64) {
+			w <- prometheus.MustNewConstMetric(desc, kind, value, tenant.Name, current.GetModel(contract.Model).Name)
 		}
-		counted := sums[contractKey{contract.Tenant, contract.Model}]
-		write(floorMissedDesc, prometheus.CounterValue, counted.Totals.FloorMissed)
-		write(floorUnknownDesc, prometheus.CounterValue, counted.Totals.FloorUnknown)
-		write(conformingDesc, prometheus.CounterValue, counted.Totals.Conforming)
-		write(deadlineMissedDesc, prometheus.CounterValue, counted.Totals.DeadlineMissed)
-		write(overdueDesc, prometheus.GaugeValue, counted.Overdue)
+		key := contractKey{contract.Tenant, contract.Model}
+		counted := n.contractCounters.sums[key]
+		write(floorMissedDesc, prometheus.CounterValue, float64(counted.FloorMissed))
+		write(floorUnknownDesc, prometheus.CounterValue, float64(counted.FloorUnknown))
+		write(conformingDesc, prometheus.CounterValue, float64(counted.Conforming))
+		write(deadlineMissedDesc, prometheus.CounterValue, float64(counted.DeadlineMissed))
+		write(overdueDesc, prometheus.GaugeValue, float64(overdueCounts[key]))
+		write(missedAgeDesc, prometheus.GaugeValue, getAgeSeconds(counted.FloorMissed, now-counted.missedAt))
+		write(unknownAgeDesc, prometheus.GaugeValue, getAgeSeconds(counted.FloorUnknown, now-counted.unknownAt))
 	}
+}
+
+// getAgeSeconds returns the age of a counter's last increase, which is infinite while count is 0.
+func getAgeSeconds(count uint64, age time.Duration) float64 {
+	if count == 0 {
+		return math.Inf(1)
+	}
+	return age.Seconds()
 }

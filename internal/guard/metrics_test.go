@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -42,18 +43,24 @@ func TestModelGaugesRequireACurrentCatalog(t *testing.T) {
 	}
 }
 
-func TestContractMetricsSumEveryCountOverShards(t *testing.T) {
+func newContractNode() *Node {
 	node := &Node{self: 1, time: newClusterTime()}
 	node.router = newRouter(node)
 	node.router.Catalog.Publish(new(catalog.Catalog).Apply(&catalog.Change{
 		Version: 1, Tenants: []catalog.Tenant{{ID: 1, Name: "acme"}}, Models: []catalog.Model{{ID: 1, Name: "sim"}},
 		PlansVersion: 1, Plans: catalog.Plans{{Contracts: []catalog.Contract{{Tenant: 1, Model: 1}}}},
 	}), protocol.FrameCatalogSnapshot, nil)
-	totals := stats.ContractTotals{FloorMissed: 1, FloorUnknown: 2, Conforming: 3, DeadlineMissed: 4}
-	summary := &stats.Summary{Contracts: []stats.Contract{{Tenant: 1, Model: 1, Totals: totals, Overdue: 5}}}
+	return node
+}
 
+// scrapeContracts returns the contract's metrics. The index of a summary is its shard.
+func scrapeContracts(t *testing.T, node *Node, summaries ...*stats.Summary) map[*prometheus.Desc]float64 {
+	summariesByShard := map[protocol.ShardID]*stats.Summary{}
+	for shard, summary := range summaries {
+		summariesByShard[protocol.ShardID(shard)] = summary
+	}
 	metrics := make(chan prometheus.Metric, 100)
-	node.collectContracts(metrics, map[protocol.ShardID]*stats.Summary{0: summary, 1: summary})
+	node.collectContracts(metrics, summariesByShard)
 	close(metrics)
 	values := map[*prometheus.Desc]float64{}
 	for metric := range metrics {
@@ -61,7 +68,78 @@ func TestContractMetricsSumEveryCountOverShards(t *testing.T) {
 		require.NoError(t, metric.Write(&sample))
 		values[metric.Desc()] = sample.GetCounter().GetValue() + sample.GetGauge().GetValue()
 	}
+	return values
+}
+
+func buildContractSummary(factor uint64) *stats.Summary {
+	totals := stats.ContractTotals{
+		FloorMissed: factor, FloorUnknown: 2 * factor, Conforming: 3 * factor, DeadlineMissed: 4 * factor,
+	}
+	return &stats.Summary{Contracts: []stats.Contract{{Tenant: 1, Model: 1, Totals: totals, Overdue: 5}}}
+}
+
+func TestContractMetricsSumEveryCountOverShards(t *testing.T) {
 	assert.Equal(t, map[*prometheus.Desc]float64{
 		floorMissedDesc: 2, floorUnknownDesc: 4, conformingDesc: 6, deadlineMissedDesc: 8, overdueDesc: 10,
-	}, values)
+		missedAgeDesc: 0, unknownAgeDesc: 0,
+	}, scrapeContracts(t, newContractNode(), buildContractSummary(1), buildContractSummary(1)))
+}
+
+func TestContractCountersNeverDecrease(t *testing.T) {
+	node, ten := newContractNode(), buildContractSummary(10)
+	for _, step := range []struct {
+		name           string
+		summaries      []*stats.Summary
+		expectedFactor float64
+	}{
+		{"two replicas", []*stats.Summary{ten, ten}, 20},
+		{"one is removed", []*stats.Summary{ten}, 20},
+		{"it returns with new counts", []*stats.Summary{ten, ten}, 30},
+		{"it loads a snapshot", []*stats.Summary{ten, buildContractSummary(1)}, 31},
+		{"it counts more", []*stats.Summary{ten, buildContractSummary(3)}, 33},
+	} {
+		values := scrapeContracts(t, node, step.summaries...)
+		for index, desc := range []*prometheus.Desc{floorMissedDesc, floorUnknownDesc, conformingDesc, deadlineMissedDesc} {
+			assert.InDelta(t, float64(index+1)*step.expectedFactor, values[desc], 0, "%s: %s", step.name, desc)
+		}
+	}
+}
+
+func TestMissAgesCountFromTheLastIncrease(t *testing.T) {
+	node, one := newContractNode(), buildContractSummary(1)
+	withoutMiss := scrapeContracts(t, node, buildContractSummary(0))
+	node.contractCounters.addIncreases(node.time.getMonotonic()-time.Hour, map[protocol.ShardID]*stats.Summary{0: one})
+	unchanged, increased := scrapeContracts(t, node, one), scrapeContracts(t, node, buildContractSummary(2))
+	for _, desc := range []*prometheus.Desc{missedAgeDesc, unknownAgeDesc} {
+		assert.True(t, math.IsInf(withoutMiss[desc], 1))
+		assert.GreaterOrEqual(t, unchanged[desc], time.Hour.Seconds())
+		assert.Zero(t, increased[desc])
+	}
+}
+
+func TestReachableReplicasCoverTheShardsOfOtherGuards(t *testing.T) {
+	node := &Node{self: 1, time: newClusterTime()}
+	node.router, node.control, node.peers = newRouter(node), newControlHost(node), newPeerSet(node, new(identity))
+	node.shards.Store(&map[protocol.ShardID]*shardHost{})
+	now := node.time.getWall()
+	node.time.observe(&protocol.Pong{Member: 2, Sent: 1, Time: now, Wall: now}, 2)
+	catalogTime := now.Add(time.Minute) // It stays current on a loaded machine.
+	livePeer, deadPeer := new(peer), new(peer)
+	livePeer.catalogTime.Store(int64(catalogTime.Add(-time.Second)))
+	deadPeer.catalogTime.Store(int64(catalogTime.Add(-10 * time.Second)))
+	node.peers.peers.Store(&map[protocol.MemberID]*peer{2: livePeer, 3: deadPeer, 4: {}})
+	node.router.Catalog.Publish(&catalog.Catalog{Time: catalogTime, Shards: []catalog.Shard{
+		{ID: 0, Replicas: []protocol.MemberID{1, 2, 3}}, {ID: 1, Replicas: []protocol.MemberID{3, 4}},
+	}}, protocol.FrameCatalogSnapshot, nil)
+
+	metrics := make(chan prometheus.Metric, 100)
+	node.collectReachableReplicas(metrics)
+	close(metrics)
+	countsByGroup := map[string]float64{}
+	for metric := range metrics {
+		var sample dto.Metric
+		require.NoError(t, metric.Write(&sample))
+		countsByGroup[sample.GetLabel()[0].GetValue()] = sample.GetGauge().GetValue()
+	}
+	assert.Equal(t, map[string]float64{"shard-0": 2, "shard-1": 0}, countsByGroup)
 }

@@ -84,6 +84,7 @@ type Node struct {
 	schedulerFaults atomic.Uint64
 	// correctedChanges counts the control changes whose reservations this replica corrected.
 	correctedChanges atomic.Uint64
+	contractCounters contractCounters
 
 	// ctx outlasts the handover at shutdown. Its cause is the error that stopped the process.
 	ctx        context.Context
@@ -157,6 +158,7 @@ func runNode(ctx context.Context, config Config, identity *identity, serve func(
 	n.goroutines.Go(n.superviseReplicas)
 	n.goroutines.Go(n.measureSpeed)
 	n.goroutines.Go(n.measureSteal)
+	n.goroutines.Go(n.sampleContracts)
 	n.goroutines.Go(n.followEpochs)
 	n.goroutines.Go(func() {
 		select {
