@@ -237,3 +237,24 @@ func TestToolCallOfLlamaCppMatchesItsPattern(t *testing.T) {
 		require.Equal(t, "xyz", generateArgument(`^xyz\.?$`), reason)
 	})
 }
+
+func TestOutputOfLlamaCppObeysALengthOfTwoThousand(t *testing.T) {
+	t.Parallel()
+	const reason = "the output violates its length bound"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		config, _ := startLlamaServer(t)
+		f := startFixture(t, config, 2, time.Second)
+		output := generateForSchema(f, `{"type":"string","minLength":2000}`, `"a`, 4)
+		require.Equal(t, `"aaa`, output.Raw, reason)
+	})
+}
+
+func TestOutputOfLlamaCppEscapesALiteralOfItsPattern(t *testing.T) {
+	t.Parallel()
+	const reason = "the output is invalid JSON"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		config, _ := startLlamaServer(t)
+		output := generateForPattern(startFixture(t, config, 2, time.Second), `^a\nb$`, 100, 10)
+		require.True(t, gjson.Valid(output), reason)
+	})
+}

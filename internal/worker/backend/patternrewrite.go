@@ -4,7 +4,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -30,10 +32,16 @@ var (
 	}
 )
 
-// classEscape matches an escape in a class, with the hyphens beside it.
-var classEscape = regexp.MustCompile(`-?\\[[:ascii:]]-?`)
+// classEscape matches an escape in a class, and the hyphens beside a shorthand.
+var classEscape = regexp.MustCompile(`-?\\[dswDSW]-?|\\[[:ascii:]]`)
 
-// patternRewriter copies JSON that contains schemas, with each pattern in a form that the converter reads correctly.
+// rewrittenKeyword matches the keys whose presence can make patternRewriter change a schema.
+var rewrittenKeyword = regexp.MustCompile(`"(pattern|maxLength|maxItems|(m|exclusiveM)(in|ax)imum)"`)
+
+// universalClasses match every character.
+var universalClasses = buildSet(`[\s\S] [\S\s] [\d\D] [\D\d] [\w\W] [\W\w]`)
+
+// patternRewriter copies JSON that contains schemas, with patterns and bounds in a form that the converter reads.
 // All other bytes remain, because the order of a schema's properties is that of the output.
 type patternRewriter struct {
 	isLlamaCpp bool
@@ -47,37 +55,49 @@ type patternRewriter struct {
 // rewritePatterns must precede the checks of a field, which then see what the server will get.
 func (o *jsonObject) rewritePatterns(field string, isLlamaCpp bool) {
 	input := o.getField(field)
-	if len(input) > maxSchemaBytes || !strings.Contains(input, `"pattern"`) {
+	if len(input) > maxSchemaBytes || !rewrittenKeyword.MatchString(input) {
 		return
 	}
 	r := patternRewriter{isLlamaCpp: isLlamaCpp, input: input, decoder: json.NewDecoder(strings.NewReader(input))}
 	r.decoder.UseNumber()
-	if r.visitValue("") == nil && r.copiedBytes > 0 {
+	if _, err := r.visitValue(""); err == nil && r.copiedBytes > 0 {
 		o.setField(field, string(r.output)+input[r.copiedBytes:])
 	}
 }
 
-// visitValue reads the next value. keyword is its key in a schema, or "".
-func (r *patternRewriter) visitValue(keyword string) error {
+// replaceInput replaces the input from start to the end of the latest token.
+func (r *patternRewriter) replaceInput(start int64, replacement string) {
+	r.output = append(append(r.output, r.input[r.copiedBytes:start]...), replacement...)
+	r.copiedBytes = int(r.decoder.InputOffset())
+}
+
+// visitValue reads the next value, and returns its first token. keyword is its key in a schema, or "".
+func (r *patternRewriter) visitValue(keyword string) (json.Token, error) {
 	if dataKeywords[keyword] {
-		return r.decoder.Decode(new(json.RawMessage))
+		return nil, r.decoder.Decode(new(json.RawMessage))
 	}
-	start := int(r.decoder.InputOffset())
+	start := r.decoder.InputOffset()
 	token, err := r.decoder.Token()
 	if pattern, isText := token.(string); isText && keyword == "pattern" && len(r.output) <= maxSchemaBytes {
 		if rewritten := rewritePattern(pattern, r.isLlamaCpp); rewritten != pattern {
-			r.output = append(r.output, r.input[r.copiedBytes:start]...)
-			r.output = executionlog.AppendJSONString(append(r.output, ':'), rewritten)
-			r.copiedBytes = int(r.decoder.InputOffset())
+			r.replaceInput(start, ":"+string(executionlog.AppendJSONString(nil, rewritten)))
 		}
+	} else if r.isLlamaCpp && exceedsRepetitionLimit(keyword, token) {
+		r.replaceInput(start, fmt.Sprintf(":%d", math.MaxInt32)) // The converter reads that as no bound.
 	}
-	if _, isContainer := token.(json.Delim); !isContainer {
-		return err
+	if delimiter, isContainer := token.(json.Delim); isContainer {
+		err = r.visitMembers(keyword, delimiter == '{')
 	}
+	return token, err
+}
+
+// visitMembers reads the rest of an object or a list. keyword is as in visitValue.
+func (r *patternRewriter) visitMembers(keyword string, isObject bool) error {
 	hasNames := containerKeywords[keyword] || keyword == "$defs" || keyword == "definitions"
+	var bounds numberRange
 	for r.decoder.More() {
 		var memberKeyword string
-		if token == json.Delim('{') {
+		if isObject {
 			key, err := r.decoder.Token()
 			if err != nil {
 				return err
@@ -85,11 +105,17 @@ func (r *patternRewriter) visitValue(keyword string) error {
 				memberKeyword, _ = key.(string)
 			}
 		}
-		if err := r.visitValue(memberKeyword); err != nil {
+		value, err := r.visitValue(memberKeyword)
+		if err != nil {
 			return err
 		}
+		bounds.addMember(memberKeyword, value)
 	}
-	_, err = r.decoder.Token()
+	end := r.decoder.InputOffset()
+	_, err := r.decoder.Token()
+	if member := bounds.formatMissingBound(); member != "" {
+		r.replaceInput(end, member+"}")
+	}
 	return err
 }
 
@@ -101,7 +127,7 @@ func rewritePattern(pattern string, isLlamaCpp bool) string {
 		return pattern
 	}
 	var output strings.Builder
-	for previous, depth := "", 0; rest != ""; {
+	for previous := ""; rest != ""; {
 		length := measurePatternToken(rest)
 		if length == 0 || output.Len() > maxSchemaBytes {
 			return pattern
@@ -112,16 +138,12 @@ func rewritePattern(pattern string, isLlamaCpp bool) string {
 		rest = rest[length:]
 		replacement := token
 		if isLlamaCpp {
-			replacement = translateEscapes(token)
+			replacement = translateEscapes(removeExcessiveMaximum(token))
 		}
 		switch {
-		case token == "(" || token == "(?:":
-			depth++
-		case token == ")":
-			depth--
 		case token == "?" && isQuantifier(previous):
 			replacement = "" // The converter reads the lazy "a+?" as "(a+)?".
-		case depth == 0 && (token == "^" && previous == "|" || token == "$" && strings.HasPrefix(rest, "|")):
+		case isAnchorOfAlternative(token, previous, rest):
 			replacement = "" // It reads these anchors as characters.
 		case startsWithQuantifier(rest) && needsGroup(replacement, previous):
 			replacement = "(" + replacement + ")"
@@ -130,10 +152,21 @@ func rewritePattern(pattern string, isLlamaCpp bool) string {
 		previous = token
 	}
 	inner := output.String()
-	if errors.Is(scanPattern(inner), errAmbiguousPattern) {
-		inner = rewriteWordLists(inner)
+	for _, simplifyPattern := range []func(string) string{removeJSONEscapes, rewriteWordLists} {
+		if !errors.Is(scanPattern(inner), errAmbiguousPattern) {
+			break
+		}
+		inner = simplifyPattern(inner)
 	}
 	return "^" + inner + "$"
+}
+
+// isAnchorOfAlternative reports whether token is a "^" that starts an alternative, or a "$" that ends one.
+func isAnchorOfAlternative(token, previousToken, rest string) bool {
+	if token == "^" {
+		return slices.Contains([]string{"", "|", "(", "(?:"}, previousToken) && !startsWithQuantifier(rest)
+	}
+	return token == "$" && (rest == "" || rest[0] == '|' || rest[0] == ')')
 }
 
 func startsWithQuantifier(pattern string) bool {
@@ -158,12 +191,18 @@ func needsGroup(token, previousToken string) bool {
 func translateEscapes(token string) string {
 	members := excludedClasses[strings.ToLower(token)]
 	switch {
+	case universalClasses[token]:
+		return formatEscapedClass("[^"+jsonEscapedCharacters+"]", punctuationEscapes+whitespaceEscapes)
+	case token == `\s`:
+		return translateClass(`[\s]`)
+	case token == `\S`:
+		return formatEscapedClass("[^"+members+jsonEscapedCharacters+"]", punctuationEscapes)
 	case token[0] == '[' && len(token) <= maxTranslatedClassBytes:
 		return translateClass(token)
 	case shorthandClasses[token] != "":
 		return "[" + shorthandClasses[token] + "]"
 	case members != "":
-		return "[^" + members + jsonEscapedCharacters + "]"
+		return formatEscapedClass("[^"+members+jsonEscapedCharacters+"]", punctuationEscapes+whitespaceEscapes)
 	case token[0] == '\\' && strings.IndexByte(unsupportedEscapes, token[1]) >= 0:
 		return token[1:]
 	}
@@ -174,6 +213,7 @@ func translateEscapes(token string) string {
 func translateClass(class string) string {
 	isNegated := strings.HasPrefix(class, "[^")
 	var alternatives []string
+	var hasWhitespace bool
 	translated := classEscape.ReplaceAllStringFunc(class, func(match string) string {
 		start := strings.IndexByte(match, '\\')
 		before, escape, after := match[:start], match[start:start+2], match[start+2:]
@@ -182,19 +222,26 @@ func translateClass(class string) string {
 		case excludedClasses[escape] != "" && isNegated:
 			return excludedClasses[escape] + hyphens
 		case shorthandClasses[escape] != "":
+			hasWhitespace = hasWhitespace || escape == `\s`
 			return shorthandClasses[escape] + hyphens
 		case shorthandClasses[strings.ToLower(escape)] != "" && !isNegated:
 			alternatives = append(alternatives, translateEscapes(escape))
 			return hyphens
 		case strings.IndexByte(unsupportedEscapes+"^$.()|{}*+?", escape[1]) >= 0:
-			return fmt.Sprintf(`%s\x%02X%s`, before, escape[1], after)
+			return fmt.Sprintf(`\x%02X`, escape[1])
 		}
 		return match
 	})
+	if alternatives != nil {
+		translated = strings.ReplaceAll(translated, "^", `\x5E`)
+	}
+	if hasWhitespace {
+		translated = formatEscapedClass(translated, whitespaceEscapes)
+	}
 	if alternatives == nil {
 		return translated
 	} else if translated != "[]" {
-		alternatives = append(alternatives, strings.ReplaceAll(translated, "^", `\x5E`))
+		alternatives = append(alternatives, translated)
 	}
 	return "(" + strings.Join(alternatives, "|") + ")"
 }

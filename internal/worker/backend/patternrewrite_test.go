@@ -105,3 +105,51 @@ func TestToolPatternAddsNoPromptTokens(t *testing.T) {
 	require.True(t, result.Outcome.Billed, "%s", result.Body)
 	require.EqualValues(t, gjson.GetBytes(direct.body, "usage.prompt_tokens").Int(), result.Outcome.PromptTokens)
 }
+
+// generateForSchema returns the output of llama.cpp with a decreasing bias for each of preferredCharacters.
+func generateForSchema(f *fixture, schema, preferredCharacters string, maxTokens int) gjson.Result {
+	const firstByteToken = 3
+	var biases []string
+	for index, character := range preferredCharacters {
+		biases = append(biases, fmt.Sprintf(`"%d":%d`, character+firstByteToken, 500-50*index))
+	}
+	result, _ := f.waitForResult(f.submitRequest(protocol.EndpointCompletions, fmt.Sprintf(
+		`{"prompt":"a","max_tokens":%d,"logit_bias":{%s},"json_schema":%s}`, maxTokens, strings.Join(biases, ","), schema)))
+	assert.True(f.t, result.Outcome.Billed, "%s: %s", schema, result.Body)
+	return gjson.Parse(gjson.GetBytes(result.Body, "choices.0.text").Str)
+}
+
+func TestRewrittenSchemaAllowsTheExpectedOutput(t *testing.T) {
+	t.Parallel()
+	config, _ := startLlamaServer(t)
+	f := startFixture(t, config, 2, time.Second)
+	for _, test := range []struct{ keywords, preferredCharacters, expected string }{
+		{`"pattern":"^[\\s\\S]{2}$"`, `n\`, `"nn"`},
+		{`"pattern":"^\\W\\s[\\d\\s]$"`, `n\`, `"\n\n\n"`},
+		{`"pattern":"^\\S\\D[\\s\\S][\\W_]$"`, `\`, `"\\\\\\\\"`},
+		{`"pattern":"^[a-z: ]{1,72}: [\\s\\S]{1,1500}$"`, `"\ :`, `"` + strings.Repeat(" ", 72) + `: \""`},
+		{`"pattern":"^[\\+-\\d]{2}$"`, `/4`, `"44"`},
+		{`"pattern":"^(^a$|^b$)$"`, `^b`, `"b"`},
+		{`"pattern":"^[a-z]{1,2000}$"`, `"a`, `"a"`},
+		{`"type":"string","minLength":1,"maxLength":2000`, `"a`, `"a"`},
+		{`"items":{"const":1},"minItems":1,"maxItems":2001`, `]`, `[1]`},
+		{`"type":"integer","minimum":1000`, `}01`, `1000`},
+		{`"type":"integer","exclusiveMinimum":2004 `, `}02345`, `20000`},
+		{`"type":"integer","minimum":90`, `}1`, `111`},
+		{`"type":"integer","maximum":-1000`, `}01`, `-1000`},
+		{`"type":"integer","maximum":1001,"minimum":1000`, `}91`, `1001`},
+	} {
+		schema := `{"properties":{"a":{` + test.keywords + `}},"required":["a"]}`
+		output := generateForSchema(f, schema, test.preferredCharacters, 300)
+		assert.Equal(t, test.expected, output.Get("a|@ugly").Raw, "%s: %s", test.keywords, output.Raw)
+	}
+}
+
+func TestJSONEscapesMakeNoPatternTooAmbiguous(t *testing.T) {
+	for _, pattern := range []string{
+		`^.{1,72}: [\s\S]{1,1500}$`, `^(\S+\s*){1,200}$`, `^(\S{1,30}\s?){1,100}$`, `^(\w{1,30}\s?){1,100}$`,
+	} {
+		checker := schemaChecker{isLlamaCpp: true}
+		assert.NoError(t, checker.checkPattern(rewritePattern(pattern, true)), pattern)
+	}
+}

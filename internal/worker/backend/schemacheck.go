@@ -255,11 +255,19 @@ func (s *schemaChecker) checkPattern(pattern string) error {
 	return nil
 }
 
+// scanRewrittenGroup returns the term and the length of a leading group that rewritePattern produces, or a length of 0.
+func scanRewrittenGroup(pattern string) (term patternTerm, length int) {
+	if term, length = scanEscapedClass(pattern); length > 0 {
+		return term, length
+	}
+	return scanGreedyWordList(pattern)
+}
+
 func scanPattern(pattern string) error {
 	groups := []patternGroup{newPatternGroup(patternTerm{})}
 	for previousToken := ""; len(pattern) > 0; {
 		group := &groups[len(groups)-1]
-		if term, length := scanGreedyWordList(pattern); length > 0 {
+		if term, length := scanRewrittenGroup(pattern); length > 0 {
 			group.addTerm(term)
 			previousToken, pattern = ")", pattern[length:]
 			continue
