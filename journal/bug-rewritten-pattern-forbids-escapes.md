@@ -6,5 +6,6 @@
 - **Fix.** A shorthand has an alternative for its JSON escapes, and the ambiguity check counts that group as one character with two first states. Only a shorthand takes hyphens. Anchors are removed at the ends of any alternative.
   Of the tester's 73 patterns, none is newly refused, and 4 are no longer refused.
 - **Test.** `TestRewrittenSchemaAllowsTheExpectedOutput`, `TestJSONEscapesMakeNoPatternTooAmbiguous`.
-- **Cost.** A pattern that would exceed the ambiguity limit still gets the classes without escapes. An anchor in a group that does not end or start the text is not enforced.
+- **Cost.** An anchor in a group that does not end or start the text is not enforced.
 - **Open.** In the tester's list, the model that fixed this saw that a literal `\n`, `\t` or `\\` is generated without JSON's escape. No rewrite was built. Expected to fail: `TestOutputOfLlamaCppEscapesALiteralOfItsPattern`.
+  A pattern that would exceed the ambiguity limit, as 5 of those 73 would, still gets the classes without escapes. Its output matches, which it need not without the rewrite. Expected to fail: `TestAmbiguousPatternAllowsANewline`.

@@ -9,4 +9,4 @@
   A reviewer (a model) then showed harm in plain use: the server caps the size that it reports, the output of a unary request can only be estimated, and the size went stale in a restart.
   Conforming requests waited 14 to 21 s where they had taken 0.5 s.
 - **Fix.** None. The manual names the server's flags that separate the caches.
-- **Test.** Expected to fail: `TestLongPromptFailsNoOtherRequestInAUnifiedCache`.
+- **Test.** Expected to fail: `TestLongPromptFailsNoOtherRequestInAUnifiedCache`, `TestConformingOutputFailsNoOtherRequestInAUnifiedCache`.

@@ -11,7 +11,7 @@ const (
 	maxLlamaCppRepetitions = 1999
 	// largestGeneratedInteger has the 16 digits that the converter allows an integer without a bound.
 	largestGeneratedInteger = "9999999999999999"
-	// minMisreadBound is the least magnitude of a bound, if exclusive, whose first integer has two digits.
+	// minMisreadBound is the least lower bound, if exclusive, whose first integer has two digits.
 	minMisreadBound = 9
 )
 
@@ -58,12 +58,12 @@ func (n *numberRange) addMember(keyword string, value json.Token) {
 }
 
 // formatMissingBound returns a member to append to the schema, or "". With only one bound, the converter compares
-// its digits incorrectly, so that a minimum of 1000 allows 103.
+// its digits incorrectly, so that a minimum of 1000 allows 103, and a maximum of -5 allows 0.
 func (n numberRange) formatMissingBound() string {
 	switch {
 	case !n.hasUpper && n.lower >= minMisreadBound && n.lower <= maxOpenRangeBound:
 		return `,"maximum":` + largestGeneratedInteger
-	case !n.hasLower && n.upper <= -minMisreadBound && n.upper >= -maxOpenRangeBound:
+	case !n.hasLower && n.hasUpper && n.upper < 1 && n.upper >= -maxOpenRangeBound:
 		return `,"minimum":-` + largestGeneratedInteger
 	}
 	return ""

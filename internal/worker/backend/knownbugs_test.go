@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -256,5 +257,39 @@ func TestOutputOfLlamaCppEscapesALiteralOfItsPattern(t *testing.T) {
 		config, _ := startLlamaServer(t)
 		output := generateForPattern(startFixture(t, config, 2, time.Second), `^a\nb$`, 100, 10)
 		require.True(t, gjson.Valid(output), reason)
+	})
+}
+
+func TestAmbiguousPatternAllowsANewline(t *testing.T) {
+	t.Parallel()
+	const reason = "the grammar forbids a newline that the pattern allows"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		config, _ := startLlamaServer(t)
+		f := startFixture(t, config, 2, time.Second)
+		const format = `{"pattern":"^\\s(\\w{1,30}\\s*){1,%d}$"}`
+		require.Equal(t, `"\n`, generateForSchema(f, fmt.Sprintf(format, 2), `n\`, 3).Raw)
+		require.Equal(t, `"\n`, generateForSchema(f, fmt.Sprintf(format, 50), `n\`, 3).Raw, reason)
+	})
+}
+
+func TestConformingOutputFailsNoOtherRequestInAUnifiedCache(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectIntermittentFailure(t, "if the streams overlap for long enough", func(t *testing.T) {
+		config, _ := startLlamaServer(t, "--kv-unified", "--ctx-size", "2048")
+		f := startFixture(t, config, 2, time.Second)
+		f.priority = protocol.PriorityConforming
+		startStream := func(promptTokens, maxTokens int) uint64 {
+			id := f.submitRequest(protocol.EndpointCompletions,
+				fmt.Sprintf(`{"prompt":%q,"max_tokens":%d,"stream":true}`, strings.Repeat("a", promptTokens), maxTokens))
+			f.waitUntil("the first event or a result", func() bool {
+				_, hasResult := f.replies.Results[id]
+				return f.replies.Streams[id] != "" || hasResult
+			})
+			return id
+		}
+		first := startStream(1, 1000)
+		startStream(1300, 700)
+		result, _ := f.waitForResult(first)
+		require.True(t, result.Outcome.Billed, "%s", result.Body)
 	})
 }

@@ -136,6 +136,7 @@ func TestRewrittenSchemaAllowsTheExpectedOutput(t *testing.T) {
 		{`"type":"integer","minimum":1000`, `}01`, `1000`},
 		{`"type":"integer","exclusiveMinimum":2004 `, `}02345`, `20000`},
 		{`"type":"integer","minimum":90`, `}1`, `111`},
+		{`"type":"integer","maximum":-5`, `}01`, `-10`},
 		{`"type":"integer","maximum":-1000`, `}01`, `-1000`},
 		{`"type":"integer","maximum":1001,"minimum":1000`, `}91`, `1001`},
 	} {
