@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -92,13 +93,14 @@ func (c *testCluster) startGuards(guards []clusterfile.Node, extraArguments ...s
 }
 
 // waitUntilServing waits for every node, and for a worker registration that is newer than the last restore.
-func (c *testCluster) waitUntilServing() (status admin.Status) {
+func (c *testCluster) waitUntilServing(expectedProblems ...string) (status admin.Status) {
 	c.Helper()
+	expected := regexp.MustCompile(strings.Join(append(expectedProblems, "restored"), "|"))
 	for range stablePollCount {
 		status = c.waitForStatus(func(status admin.Status) bool {
 			return !slices.ContainsFunc(
 				status.Problems,
-				func(problem string) bool { return !strings.Contains(problem, "restored") },
+				func(problem string) bool { return !expected.MatchString(problem) },
 			) &&
 				!slices.ContainsFunc(c.file.Nodes, func(node clusterfile.Node) bool { return !isReady(node) })
 		})

@@ -128,8 +128,9 @@ func newAcknowledgeCommand() *cobra.Command {
 		Example: "  floorguard restore acknowledge --cluster cluster.json",
 		Args:    rejectArguments,
 	}
+	force := command.Flags().Bool("force", false, "skip a shard that is down; its requests may then run again")
 	setAdminRun(command, admin.DefaultTimeout, func(ctx context.Context, client *admin.Client, _ []string) error {
-		if err := client.AcknowledgeRestore(ctx); err != nil {
+		if err := client.AcknowledgeRestore(ctx, *force); err != nil {
 			return err
 		}
 		fmt.Fprintln(command.OutOrStdout(), "No restore awaits an acknowledgement now.")

@@ -95,7 +95,9 @@ func newModelObject(model *catalog.Model) modelObject {
 func (x *exchange) serveModels() *apiError {
 	list := listObject[modelObject]{"list", []modelObject{}}
 	for _, model := range x.view.catalog.Models {
-		list.Data = append(list.Data, newModelObject(&model))
+		if !model.IsPlaceholder() {
+			list.Data = append(list.Data, newModelObject(&model))
+		}
 	}
 	return x.serveFromCatalog(list)
 }

@@ -87,6 +87,9 @@ func RestoreBackups(ctx context.Context, config RestoreConfig) (_ []CopiedGroup,
 			return nil, err
 		}
 	}
+	if err := images.removeLostShards(); err != nil {
+		return nil, err
+	}
 	images.dropRemovedVoters(images.getCatalog())
 	restored := identities[0]
 	if restored.Amendment, err = buildAmendment(images, config.Replacements); err != nil {
@@ -170,9 +173,13 @@ func (s imageSet) selectHostedShards(
 	for _, shard := range current.Shards {
 		if group := shard.ID.Group(); s[group] == nil && slices.Contains(shard.Replicas, self) {
 			batch, err := core.BuildBootstrapBatch(shard.Replicas, nil, nil)
+			options := buildCopyOptions(target, group, self)
+			if err == nil {
+				err = writeCreationEpoch(options.Directory, current.GetCreationEpoch(group))
+			}
 			if err == nil {
 				batch.State.Recovery = wal.CauseRestored
-				err = wal.Create(ctx, buildCopyOptions(target, group, self), batch)
+				err = wal.Create(ctx, options, batch)
 			}
 			if err != nil {
 				return err
@@ -201,6 +208,9 @@ func (s imageSet) write(ctx context.Context, target string, identity *identity) 
 }
 
 func (i *groupImage) write(ctx context.Context, options wal.Options) error {
+	if err := writeCreationEpoch(options.Directory, i.creationEpoch); err != nil {
+		return err
+	}
 	if err := i.log.Write(ctx, options); err != nil || options.Group == protocol.ControlGroup {
 		return err
 	}

@@ -24,11 +24,12 @@ const captureRetryInterval = 50 * time.Millisecond
 
 // groupImage is one group's log and request IDs.
 type groupImage struct {
-	directory  string // of log
-	log        *wal.Image
-	requestIDs *archive.Image // empty for the control group
-	voters     []protocol.MemberID
-	catalog    *catalog.Catalog // of the control group only
+	directory     string // of log
+	log           *wal.Image
+	requestIDs    *archive.Image // empty for the control group
+	voters        []protocol.MemberID
+	catalog       *catalog.Catalog // of the control group only
+	creationEpoch protocol.ClusterEpoch
 	// endTime is the time of the last entry, or 0. leaseUntil is a shard's lease at that entry.
 	endTime, leaseUntil protocol.Time
 }
@@ -87,7 +88,18 @@ func captureSource(
 			}
 		}
 	}
-	return images, nil
+	return images, images.removeLostShards()
+}
+
+// removeLostShards removes each shard whose ID the catalog has given to another since a restore.
+func (s imageSet) removeLostShards() (err error) {
+	current := s.getCatalog()
+	for _, shard := range current.Shards {
+		if group := shard.ID.Group(); s[group] != nil && !current.HasGroup(group, s[group].creationEpoch) {
+			err = errors.Join(err, s.remove(group))
+		}
+	}
+	return err
 }
 
 func captureGroup(directory string, group uint32) (_ *groupImage, err error) {
@@ -105,6 +117,9 @@ func captureGroup(directory string, group uint32) (_ *groupImage, err error) {
 		return nil, errors.Join(err, image.requestIDs.Close())
 	}
 	image.voters, err = core.ListStoredVoters(image.log.GetContents())
+	if err == nil {
+		image.creationEpoch, _, err = readCreationEpoch(path)
+	}
 	if err == nil && group == protocol.ControlGroup {
 		if image.catalog, err = audit.ReadCatalog(image.log); err == nil {
 			image.endTime = image.catalog.Time

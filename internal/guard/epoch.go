@@ -54,7 +54,7 @@ func newEpochCall(group *replication.Group, restored *amendment) controlCall {
 func (l *shardLeadership) waitForEpoch(group *replication.Group) bool {
 	n, ctx, epoch := l.host.node, l.ctx, protocol.GetTermEpoch(group.GetStatus().Term)
 	if epoch.IsDeclared() && uint64(l.startPosition.LastDecision) < epoch.GetBase() {
-		for n.commitShardResumption(ctx, l.buildResumption(group, epoch)) != nil {
+		for l.commitResumption(group, epoch) != nil {
 			if !wait.Sleep(ctx, SuperviseInterval) {
 				return false
 			}
@@ -68,19 +68,39 @@ func (l *shardLeadership) waitForEpoch(group *replication.Group) bool {
 	return true
 }
 
-func (l *shardLeadership) buildResumption(
-	group *replication.Group,
-	epoch protocol.ClusterEpoch,
-) *catalog.ShardResumption {
+// waitForMergedCatalog returns the catalog for the next step, or nil if the leadership ends first. Before the shard's
+// first entry of an epoch, the catalog must have merged the plans in the shard's log, which that entry replaces.
+func (l *shardLeadership) waitForMergedCatalog() *catalog.Catalog {
+	n := l.host.node
+	for {
+		current := n.GetCatalog()
+		if l.GetLeader().HasEnteredEpoch(current.Restore.Epoch) {
+			return current
+		}
+		plans := new(control.ShardPlans)
+		if plans.Version, plans.Ownerships = l.GetLeader().GetLoggedPlans(); plans.IsMerged(current) {
+			return current
+		}
+		// After a failure, the next round repeats the command.
+		_ = n.callControlLeader(l.ctx, transport.LabelShardPlans, plans, control.MergeShardPlans(plans))
+		if !wait.Sleep(l.ctx, SuperviseInterval) {
+			return nil
+		}
+	}
+}
+
+func (l *shardLeadership) commitResumption(group *replication.Group, epoch protocol.ClusterEpoch) error {
 	resumption := &catalog.ShardResumption{
 		Shard: l.host.id, Epoch: epoch, LastEntryTime: l.startPosition.Time, PlansVersion: l.startPosition.PlansVersion,
+		CreationEpoch: l.host.node.GetCatalog().GetCreationEpoch(l.host.id.Group()),
 	}
 	for _, replica := range group.GetStatus().Replicas {
 		if replica.Voter {
 			resumption.Voters = append(resumption.Voters, replica.ID)
 		}
 	}
-	return resumption
+	command := control.ResumeShard(resumption)
+	return l.host.node.callControlLeader(l.ctx, transport.LabelShardResumption, resumption, command)
 }
 
 // removeAbsentReplicas removes the members of a restored log that run no replica: guards that have left the cluster,
@@ -111,23 +131,44 @@ func (l *shardLeadership) removeAbsentReplicas(group *replication.Group) {
 	}
 }
 
-// commitShardResumption makes one attempt to commit control.ResumeShard through the control leader.
-func (n *Node) commitShardResumption(ctx context.Context, resumption *catalog.ShardResumption) error {
+// callControlLeader makes one attempt to commit command. A remote leader builds it from label and message.
+func (n *Node) callControlLeader(
+	ctx context.Context,
+	label uint32,
+	message codec.Codable,
+	command control.Command,
+) error {
 	ctx, cancel := context.WithTimeout(ctx, controlCallTimeout)
 	defer cancel()
 	if leader := n.peers.get(n.GetLeader(protocol.ControlGroup)); leader != nil && leader.member.ID != n.self {
-		return n.endpoint.Call(ctx, leader.member.Address, pki.RoleGuard, transport.LabelShardResumption, resumption)
+		return n.endpoint.Call(ctx, leader.member.Address, pki.RoleGuard, label, message)
 	}
-	_, _, err := n.ExecuteControl(ctx, 0, control.ResumeShard(resumption))
+	_, _, err := n.ExecuteControl(ctx, 0, command)
 	return err
 }
 
-// serveShardResumption serves a member's commitShardResumption.
+// serveShardPlans serves a member's waitForMergedCatalog.
+func (n *Node) serveShardPlans(peer pki.Identity, stream net.Conn) {
+	plans := new(control.ShardPlans)
+	if n.peers.findID(peer.Name) != 0 {
+		n.serveControlCall(peer, stream, plans, func() control.Command { return control.MergeShardPlans(plans) })
+	}
+}
+
+// serveShardResumption serves a member's commitResumption.
 func (n *Node) serveShardResumption(peer pki.Identity, stream net.Conn) {
 	resumption := new(catalog.ShardResumption)
-	if n.peers.findID(peer.Name) != 0 {
-		n.serveControlCall(peer, stream, resumption, func() control.Command { return control.ResumeShard(resumption) })
+	if n.peers.findID(peer.Name) == 0 {
+		return
 	}
+	n.serveControlCall(peer, stream, resumption, func() control.Command {
+		return func(current *catalog.Catalog, change *catalog.Change) error {
+			if !current.HasGroup(resumption.Shard.Group(), resumption.CreationEpoch) {
+				return fmt.Errorf("a restore has lost the addition of shard %d", resumption.Shard)
+			}
+			return control.ResumeShard(resumption)(current, change)
+		}
+	})
 }
 
 // isOfEndedEpoch reports whether a gateway's connection precedes an epoch that some group has started. The gateway's
@@ -214,14 +255,24 @@ func (e *supersededError) Error() string {
 
 // setAsideReplica moves a closed replica to the superseded directory, so that it starts empty.
 func setAsideReplica(config *Config, identity *identity, cause *supersededError) error {
-	target := filepath.Join(config.DataDirectory, supersededDirectoryName, strconv.FormatInt(time.Now().UnixMilli(), 10))
-	config.Logger.Warn("moving a replica aside; it is fetched again", "reason", cause.Error(), "directory", target)
 	identity.CatalogVersion = 0 // The member list may be of the replaced history too.
-	if err := errors.Join(identity.save(config.DataDirectory), os.MkdirAll(target, 0o700)); err != nil {
+	if err := identity.save(config.DataDirectory); err != nil {
+		return err
+	}
+	if err := moveToSuperseded(config, cause.group, cause.Error()); err != nil {
+		return err
+	}
+	return fmt.Errorf("%w: %w", transport.ErrNewEpoch, cause)
+}
+
+func moveToSuperseded(config *Config, group uint32, reason string) error {
+	target := filepath.Join(config.DataDirectory, supersededDirectoryName, strconv.FormatInt(time.Now().UnixMilli(), 10))
+	config.Logger.Warn("moving a replica aside", "reason", reason, "directory", target)
+	if err := os.MkdirAll(target, 0o700); err != nil {
 		return err
 	}
 	// The request IDs go first: after a crash in between, the log is found superseded again.
-	name := protocol.GetGroupName(cause.group)
+	name := protocol.GetGroupName(group)
 	for _, name := range []string{name + requestIDSuffix, name} {
 		err := os.Rename(filepath.Join(config.DataDirectory, name), filepath.Join(target, name))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -231,5 +282,5 @@ func setAsideReplica(config *Config, identity *identity, cause *supersededError)
 			return err
 		}
 	}
-	return fmt.Errorf("%w: %w", transport.ErrNewEpoch, cause)
+	return nil
 }

@@ -72,9 +72,11 @@ type Node struct {
 	// superviseNow makes superviseReplicas run before its next tick.
 	superviseNow chan struct{}
 	// currentGroups are the groups whose replica this process has created or opened, so that Config.Restored
-	// no longer applies. failingShards have had an I/O error in the last check. superviseReplicas owns both.
+	// no longer applies. failingGroups have had an I/O error in the last check. superviseReplicas owns both.
 	currentGroups map[uint32]bool
-	failingShards map[protocol.ShardID]bool
+	failingGroups map[uint32]bool
+	// scannedEpoch is the last epoch in which setAsideLostShards has completed. superviseReplicas owns it.
+	scannedEpoch protocol.ClusterEpoch
 	// adopted is closed once the data directory has its cluster ID.
 	adopted chan struct{}
 	// gatewayLoop reads the gateways' connections.
@@ -117,7 +119,7 @@ func runNode(ctx context.Context, config Config, identity *identity, serve func(
 		time:          newClusterTime(),
 		superviseNow:  make(chan struct{}, 1),
 		currentGroups: map[uint32]bool{},
-		failingShards: map[protocol.ShardID]bool{},
+		failingGroups: map[uint32]bool{},
 		adopted:       make(chan struct{}),
 		endpoint: &transport.Endpoint{
 			Credentials: config.Credentials,
@@ -231,19 +233,19 @@ func (r *replica) close(logger *slog.Logger) {
 }
 
 func (n *Node) openGroup(number uint32, machine replication.StateMachine, into *replica) error {
-	name := protocol.GetGroupName(number)
+	name, creationEpoch := protocol.GetGroupName(number), n.GetCatalog().GetCreationEpoch(number)
 	config := replication.Config{
 		Group:        number,
 		Self:         n.self,
 		Directory:    filepath.Join(n.config.DataDirectory, name),
 		StateMachine: machine,
-		Network:      groupNetwork{n.peers, number},
+		Network:      groupNetwork{n.peers, number, creationEpoch},
 		Peers:        func() []protocol.MemberID { return n.listReplicas(number) },
 		Restored:     n.config.Restored && !n.currentGroups[number],
 		Logger:       n.config.Logger.With("group", name),
 		Faults:       &n.faults,
 		OnLeaderChange: func(leader protocol.MemberID, term uint64) {
-			n.router.RecordLeaders(protocol.Leader{Group: number, Term: term, Member: leader})
+			n.router.RecordLeaders(protocol.Leader{Group: number, Term: term, Member: leader, CreationEpoch: creationEpoch})
 		},
 	}
 	config.ListRecordedVoters = func() ([]protocol.MemberID, bool) { return n.listRecordedVoters(number) }
@@ -300,6 +302,10 @@ func (n *Node) serveStream(peer pki.Identity, label uint32, stream net.Conn) {
 	}
 	if peer.Role == pki.RoleGuard && label == transport.LabelShardResumption {
 		n.serveShardResumption(peer, stream)
+		return
+	}
+	if peer.Role == pki.RoleGuard && label == transport.LabelShardPlans {
+		n.serveShardPlans(peer, stream)
 		return
 	}
 	if peer.Role == pki.RoleGuard && label == transport.LabelIntroduction {

@@ -159,7 +159,9 @@ func (s *peerSet) serveLink(to *peer, link *link, conn *transport.Conn) {
 		to.catalogTime.Store(int64(pong.CatalogTime))
 		to.workRate.Store(pong.WorkRate)
 		to.stealPercent.Store(uint32(pong.StealPercent))
-		node.router.RecordLeaders(pong.Leaders...)
+		node.router.RecordLeaders(slices.DeleteFunc(pong.Leaders, func(leader protocol.Leader) bool {
+			return !node.GetCatalog().HasGroup(leader.Group, leader.CreationEpoch) // The next pong repeats it.
+		})...)
 		node.time.observe(&pong, node.router.GetClockSource())
 	}
 	link.HandleClose()
@@ -241,13 +243,14 @@ func (s *peerSet) relay(to protocol.MemberID, frame protocol.Frame, message code
 
 // groupNetwork is one group's replication.Network.
 type groupNetwork struct {
-	peers *peerSet
-	group uint32
+	peers         *peerSet
+	group         uint32
+	creationEpoch protocol.ClusterEpoch
 }
 
 func (g groupNetwork) Send(to protocol.MemberID, message []byte) {
 	if peer := g.peers.get(to); peer != nil {
-		raftMessage := &routing.RaftMessage{Group: g.group, Data: message}
+		raftMessage := &routing.RaftMessage{Group: g.group, CreationEpoch: g.creationEpoch, Data: message}
 		g.peers.node.router.RelayRaftMessage(to, raftMessage)
 		if conn := getWritableConn(&peer.raft); conn != nil {
 			conn.Enqueue(protocol.FrameRaft, raftMessage)

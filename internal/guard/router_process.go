@@ -10,6 +10,7 @@ import (
 	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/net/transport"
+	"github.com/floorguard/floorguard/internal/storage/replication"
 )
 
 // The methods in this file implement routing.ServerProcess.
@@ -26,14 +27,22 @@ func (r *router) IsMember(id protocol.MemberID, name string) bool {
 	return peer != nil && peer.member.Name == name
 }
 
+// findDestination returns the local replica of the message's group, or nil.
+func (r *router) findDestination(message *routing.RaftMessage) *replication.Group {
+	if !r.node.GetCatalog().HasGroup(message.Group, message.CreationEpoch) {
+		return nil
+	}
+	return r.node.GetGroup(message.Group)
+}
+
 func (r *router) DeliverRaftMessage(from protocol.MemberID, message *routing.RaftMessage) {
-	if group := r.node.GetGroup(message.Group); group != nil {
+	if group := r.findDestination(message); group != nil {
 		group.Receive(from, message.Data)
 	}
 }
 
 func (r *router) DeliverRelayedRaftMessage(from protocol.MemberID, message *routing.RaftMessage) {
-	if group := r.node.GetGroup(message.Group); group != nil {
+	if group := r.findDestination(message); group != nil {
 		group.ReceiveRelayed(from, message.Data)
 	}
 }

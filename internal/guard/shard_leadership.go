@@ -6,6 +6,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
 	"github.com/floorguard/floorguard/internal/guard/shardhost"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/ledgerstate"
 	"github.com/floorguard/floorguard/internal/storage/replication"
 )
@@ -59,7 +60,11 @@ func (l *shardLeadership) run() {
 			if next == nil {
 				return
 			}
-			l.decideStep(next)
+			current := l.waitForMergedCatalog()
+			if current == nil {
+				continue // prepareSteps closes prepared after its current send.
+			}
+			l.decideStep(next, current)
 			decided <- next
 		case result := <-l.workerStateCalls:
 			if scheduler := l.GetLeader().GetScheduler(); scheduler != nil {
@@ -70,12 +75,12 @@ func (l *shardLeadership) run() {
 	}
 }
 
-func (l *shardLeadership) decideStep(next *shardhost.Step) {
+func (l *shardLeadership) decideStep(next *shardhost.Step, current *catalog.Catalog) {
 	node := l.host.node
 	now := node.Now()
 	start := node.time.getMonotonic()
 	l.host.inbox.TakeStopReplies(next)
-	scheduler := l.Decide(next, start, now, node.GetCatalog())
+	scheduler := l.Decide(next, start, now, current)
 	end := node.time.getMonotonic()
 	l.decideTime.Add(int64(end - start))
 	l.utilization.addWork(start, end)

@@ -43,13 +43,16 @@ func (n *Node) superviseOnce() error {
 		n.router.StealPercent.Store(uint32(meter.GetReportedSteal(n.time.getMonotonic())))
 		n.router.WorkRate.Store(meter.GetReportedRate(n.time.getMonotonic()))
 	})
+	if err := n.filterIOError(protocol.ControlGroup, n.setAsideLostShards()); err != nil {
+		return err
+	}
 	isFresh, current := n.IsCatalogFresh(), n.GetCatalog()
 	successors := map[uint32]protocol.MemberID{}
 	for _, shard := range current.Shards {
 		var err error
 		switch host := n.getShard(shard.ID); {
 		case isFresh && slices.Contains(shard.Pending, n.self):
-			err = n.createShard(shard)
+			err = n.createShard(current, shard)
 		case host == nil && n.shouldHost(&shard):
 			err = n.openShard(shard.ID)
 		case host != nil && isFresh && !n.shouldHost(&shard):
@@ -62,7 +65,7 @@ func (n *Node) superviseOnce() error {
 		case host != nil:
 			n.reviewLeadership(host, current, successors)
 		}
-		if err := n.filterIOError(shard.ID, err); err != nil {
+		if err := n.filterIOError(shard.ID.Group(), err); err != nil {
 			return err
 		}
 	}
@@ -82,13 +85,13 @@ func (n *Node) superviseOnce() error {
 }
 
 // filterIOError returns err unless it is an error of the operating system, which the next check retries.
-func (n *Node) filterIOError(id protocol.ShardID, err error) error {
+func (n *Node) filterIOError(group uint32, err error) error {
 	isIOError := errors.As(err, new(syscall.Errno))
-	if isIOError && !n.failingShards[id] {
+	if isIOError && !n.failingGroups[group] {
 		n.config.Logger.Error("a disk operation on a replica failed and will be retried",
-			"group", protocol.GetGroupName(id.Group()), "error", err)
+			"group", protocol.GetGroupName(group), "error", err)
 	}
-	n.failingShards[id] = isIOError
+	n.failingGroups[group] = isIOError
 	if isIOError {
 		return nil
 	}
@@ -96,19 +99,25 @@ func (n *Node) filterIOError(id protocol.ShardID, err error) error {
 }
 
 // createShard reports the replica as created only once its log is durable. Its directory exists earlier.
-func (n *Node) createShard(shard catalog.Shard) error {
+func (n *Node) createShard(current *catalog.Catalog, shard catalog.Shard) error {
 	if n.getShard(shard.ID) == nil {
+		if isClaimed, err := n.claimShardDirectory(current, shard.ID); !isClaimed {
+			return err
+		}
 		if err := bootstrapShard(n.config.DataDirectory, n.self, shard); err == nil {
 			n.currentGroups[shard.ID.Group()] = true
 		} else if !errors.Is(err, wal.ErrLogExists) {
 			return err
 		}
 	}
-	n.router.RouteShardReport(&protocol.ShardReport{Shard: shard.ID, CreatedBy: n.self})
+	n.router.RouteShardReport(&protocol.ShardReport{Shard: shard.ID, CreatedBy: n.self, Epoch: current.Restore.Epoch})
 	return nil
 }
 
 func (n *Node) openShard(id protocol.ShardID) error {
+	if isClaimed, err := n.claimShardDirectory(n.GetCatalog(), id); !isClaimed {
+		return err
+	}
 	host, err := newShardHost(n, id)
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -71,12 +72,34 @@ func appendRestoreProblem(problems []string, restore *RestoreStatus) []string {
 	return append(problems, description+": repeat later revocations, then run 'floorguard restore acknowledge'")
 }
 
+// shardResumeTimeout is how long after a resumption an acknowledgement waits for the shards instead of failing.
+const shardResumeTimeout = 10 * time.Second
+
+type acknowledgeRequest struct {
+	Force bool `json:"force,omitempty"`
+}
+
 func (s *server) acknowledgeRestore(ctx context.Context, r *request) (any, error) {
-	_, _, err := s.executeCommand(ctx, r, control.AcknowledgeRestore)
+	var body acknowledgeRequest
+	if err := r.decodeBody(&body); err != nil {
+		return nil, err
+	}
+	_, _, err := s.executeCommand(ctx, r, func(current *catalog.Catalog, change *catalog.Change) error {
+		if body.Force || !control.MayHaveLostMoves(current) {
+			return control.AcknowledgeRestore(current, change)
+		}
+		if change.Time.Sub(current.Restore.ResumedAt) < shardResumeTimeout {
+			return control.ErrDeferred
+		}
+		return errors.New("a shard has had no leader since the restore, and a tenant may have moved to it in the lost " +
+			"period, so a retry could run twice; start its guards (see 'floorguard status'), or use --force")
+	})
 	return nil, err
 }
 
 // AcknowledgeRestore ends the suspension of keys and the problem that status reports after a restore.
-func (c *Client) AcknowledgeRestore(ctx context.Context) error {
-	return c.sendWithRetries(ctx, apiCall{method: http.MethodPost, path: acknowledgeRestorePath})
+// Without force, it fails until every shard has reported its tenants' moves.
+func (c *Client) AcknowledgeRestore(ctx context.Context, force bool) error {
+	call := apiCall{method: http.MethodPost, path: acknowledgeRestorePath, body: acknowledgeRequest{force}}
+	return c.sendWithRetries(ctx, call)
 }

@@ -152,6 +152,9 @@ func AddShard(id protocol.ShardID, replicas []protocol.MemberID) Command {
 			return fmt.Errorf("cannot add shard %d to a cluster of %d shards (limit %d)", id, len(current.Shards), MaxShards)
 		}
 		change.Shards = append(change.Shards, catalog.Shard{ID: id, Replicas: replicas, Pending: replicas})
+		if epoch := current.Restore.Epoch; epoch != 0 {
+			change.ShardCreations = append(change.ShardCreations, catalog.ShardCreation{Shard: id, Epoch: epoch})
+		}
 		return checkReplicas(current, replicas)
 	}
 }

@@ -30,6 +30,7 @@ type Command func(current *catalog.Catalog, change *catalog.Change) error
 type Leader struct {
 	catalog      *catalog.Catalog
 	leadingSince time.Duration // in Elapsed
+	epochSince   time.Duration // in Elapsed; the later of leadingSince and the start of the epoch
 	workers      workerTracker
 	reports      map[protocol.ShardID]shardReport
 	created      []protocol.ShardReport
@@ -38,8 +39,7 @@ type Leader struct {
 
 type shardReport struct {
 	protocol.ShardReport
-	receivedAt time.Duration         // in Elapsed
-	epoch      protocol.ClusterEpoch // the catalog's at receivedAt
+	receivedAt time.Duration // in Elapsed
 }
 
 // NewLeader starts a leadership on the committed catalog.
@@ -55,6 +55,9 @@ func (l *Leader) SetCatalog(current *catalog.Catalog) {
 	if !catalog.IsSameList(l.catalog.Workers, current.Workers) {
 		l.workers.rebuildIndex(current)
 	}
+	if current.Restore.Epoch != l.catalog.Restore.Epoch {
+		l.epochSince = current.Elapsed
+	}
 	l.catalog = current
 }
 
@@ -63,12 +66,16 @@ func (l *Leader) IsStepUrgent() bool { return l.urgent }
 
 // HandleShardReport takes a shard's acknowledgement and demand, and retains the report.
 func (l *Leader) HandleShardReport(report protocol.ShardReport) {
+	if report.Epoch != l.catalog.Restore.Epoch { // Its plan versions, or its shard, may be of a lost history.
+		return
+	}
 	if report.CreatedBy != 0 {
 		l.created, l.urgent = append(l.created, report), true
 		return
 	}
-	if previous := l.reports[report.Shard]; report.PlansVersion >= previous.PlansVersion {
-		l.reports[report.Shard] = shardReport{report, l.catalog.Elapsed, l.catalog.Restore.Epoch}
+	previous := l.reports[report.Shard]
+	if report.PlansVersion >= previous.PlansVersion || report.Epoch != previous.Epoch {
+		l.reports[report.Shard] = shardReport{report, l.catalog.Elapsed}
 		l.urgent = l.urgent || len(l.catalog.PendingDecreases) > 0 && report.PlansVersion > previous.PlansVersion ||
 			l.exceedsAllotment(&report) && !l.exceedsAllotment(&previous.ShardReport)
 	}
@@ -99,7 +106,7 @@ func (l *Leader) Step(
 	if command != nil {
 		change.Actor = actor
 		if err = command(current, &change); err == nil {
-			err = l.checkNewTenantIDs(&change)
+			err = l.checkShardReports(&change)
 		}
 		if err == nil {
 			leaseLimits, err = schedulePlan(current, &change)
@@ -113,6 +120,7 @@ func (l *Leader) Step(
 	}
 	l.urgent = false
 	l.reserveTenantIDs(&change)
+	l.reserveModelIDs(&change)
 	l.confirmTenantIDs(&change)
 	l.confirmCreatedShards(&change)
 	l.updateWorkers(&change)

@@ -14,7 +14,7 @@ import (
 
 // acknowledgePlans makes a shard report the current plans and a seal for them, and takes one step.
 func (c *cluster) acknowledgePlans(shard protocol.ShardID) {
-	report := protocol.ShardReport{Shard: shard, PlansVersion: c.catalog.PlansVersion}
+	report := protocol.ShardReport{Shard: shard, PlansVersion: c.catalog.PlansVersion, Epoch: c.catalog.Restore.Epoch}
 	if moving := c.catalog.Ownerships.FindMoving(); moving != nil {
 		report.Seal = protocol.Seal{PlansVersion: moving.PlansVersion, LastWindow: c.now.Window()}
 	}

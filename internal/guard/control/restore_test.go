@@ -132,12 +132,12 @@ func TestRestoreNeverReusesATenantIDOfAShard(t *testing.T) {
 		leader.SetCatalog(current)
 		return err
 	}
-	leader.HandleShardReport(protocol.ShardReport{Shard: 0, LastTenantID: 1})
+	leader.HandleShardReport(protocol.ShardReport{Shard: 0, LastTenantID: 1, Epoch: current.Restore.Epoch})
 	for range 50 {
 		require.ErrorIs(t, createTenant(), control.ErrDeferred)
 	}
 	require.ErrorContains(t, createTenant(), "shard-1 has not reported")
-	leader.HandleShardReport(protocol.ShardReport{Shard: 1, LastTenantID: 3})
+	leader.HandleShardReport(protocol.ShardReport{Shard: 1, LastTenantID: 3, Epoch: current.Restore.Epoch})
 	require.ErrorIs(t, createTenant(), control.ErrDeferred)
 	require.NoError(t, createTenant())
 	require.EqualValues(t, 4, current.FindTenant("new").ID)
@@ -239,7 +239,7 @@ func TestNewTenantNeedsNoShardThatReportedToAnEarlierLeader(t *testing.T) {
 		require.NoError(t, err)
 		leader, err := control.NewLeader(current), control.ErrDeferred
 		for _, shard := range reportingShards {
-			leader.HandleShardReport(protocol.ShardReport{Shard: shard})
+			leader.HandleShardReport(protocol.ShardReport{Shard: shard, Epoch: current.Restore.Epoch})
 		}
 		for stepCount := 0; errors.Is(err, control.ErrDeferred) && stepCount < 100; stepCount++ {
 			var change *catalog.Change

@@ -307,6 +307,9 @@ func (l *Leader) registerWorkers(updates *workerUpdates) {
 			tracker.isNameInUse(&registration) {
 			continue
 		}
+		if l.catalog.FindModel(registration.Model) == nil && l.findUnconfirmedShard() != nil {
+			continue // The shard may have bills with the next model ID. The worker's next heartbeat registers again.
+		}
 		model := ensureModel(l.catalog, change, registration.Model)
 		if model == 0 {
 			continue

@@ -69,12 +69,15 @@ type ServerProcess interface {
 // RaftMessage is the payload of protocol.FrameRaft.
 type RaftMessage struct {
 	Group uint32
-	Data  []byte
+	// CreationEpoch is the epoch in which Group was added.
+	CreationEpoch protocol.ClusterEpoch
+	Data          []byte
 }
 
 // Code implements codec.Codable.
 func (m *RaftMessage) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Group)
+	codec.Uint(c, &m.CreationEpoch)
 	codec.Bytes(c, &m.Data)
 }
 

@@ -98,6 +98,16 @@ func (l *Leader) GetScheduler() *SchedulerReader {
 // IsIdle reports whether no ticket is open.
 func (l *Leader) IsIdle() bool { return l.ledger.GetOpenTicketCount() == 0 }
 
+// HasEnteredEpoch reports whether the ledger has an entry of epoch or a later one. It is true for epoch 0.
+func (l *Leader) HasEnteredEpoch(epoch protocol.ClusterEpoch) bool {
+	return uint64(l.ledger.LastDecision) >= epoch.GetBase()
+}
+
+// GetLoggedPlans returns the version and the ownerships of the ledger's plans.
+func (l *Leader) GetLoggedPlans() (uint64, catalog.Ownerships) {
+	return l.ledger.PlansVersion, l.ledger.Ownerships
+}
+
 // GetSeal returns the seal for the control leader, once the shard has committed it as the source of a move.
 func (l *Leader) GetSeal(committedPlansVersion uint64) protocol.Seal {
 	moving := l.ledger.Ownerships.FindMoving()

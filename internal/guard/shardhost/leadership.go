@@ -107,7 +107,7 @@ func (l *Leadership) Decide(
 		plansVersion := l.committedPlansVersion.Load()
 		l.router.RouteShardReport(&protocol.ShardReport{
 			Shard: l.id, PlansVersion: plansVersion, Demand: scheduler.GetDemand(), Seal: l.leader.GetSeal(plansVersion),
-			LastTenantID: l.leader.GetLastTenantID(),
+			LastTenantID: l.leader.GetLastTenantID(), LastModelID: l.leader.GetLastModelID(), Epoch: current.Restore.Epoch,
 		})
 	}
 	return scheduler

@@ -140,6 +140,8 @@ type Leader struct {
 	Group  uint32
 	Term   uint64
 	Member MemberID // 0 when unknown
+	// CreationEpoch is the epoch in which Group was added.
+	CreationEpoch ClusterEpoch
 }
 
 // Code implements codec.Codable.
@@ -147,6 +149,7 @@ func (l *Leader) Code(c *codec.Coder) {
 	codec.Uint(c, &l.Group)
 	codec.Uint(c, &l.Term)
 	codec.Uint(c, &l.Member)
+	codec.Uint(c, &l.CreationEpoch)
 }
 
 // HeartbeatInterval is the time between a worker process's Heartbeats.
@@ -307,8 +310,11 @@ type ShardReport struct {
 	// CreatedBy, if not 0, says only that this member has created the new shard on its disk.
 	CreatedBy MemberID
 	Seal      Seal
-	// LastTenantID is the highest tenant ID in the shard's ledger.
+	// LastTenantID and LastModelID are the highest IDs in the shard's ledger.
 	LastTenantID TenantID
+	LastModelID  ModelID
+	// Epoch is that of the sender's catalog.
+	Epoch ClusterEpoch
 }
 
 // Code implements codec.Codable.
@@ -319,6 +325,8 @@ func (r *ShardReport) Code(c *codec.Coder) {
 	codec.Uint(c, &r.CreatedBy)
 	r.Seal.Code(c)
 	codec.Uint(c, &r.LastTenantID)
+	codec.Uint(c, &r.LastModelID)
+	codec.Uint(c, &r.Epoch)
 }
 
 // Demand is the count of one model's slots that a shard could fill, by priority.

@@ -29,6 +29,8 @@ const (
 	LabelIntroduction
 	// LabelRelayedStream is a routing.RelayedFrame. A stream of the control group follows it.
 	LabelRelayedStream
+	// LabelShardPlans is a shard leader's control.ShardPlans.
+	LabelShardPlans
 )
 
 const (

@@ -68,7 +68,7 @@ func (e *Endpoint) dial(ctx context.Context, address string, role pki.Role, labe
 	if err != nil {
 		return nil, err
 	}
-	conn, _, err := e.handshake(ctx, raw, tls.Client, e.Credentials.GetClientConfig(role), label)
+	conn, _, err := e.handshake(ctx, raw, true, e.Credentials.GetClientConfig(role), label)
 	if err == nil {
 		e.watchExpiry(conn)
 	}
@@ -114,7 +114,7 @@ func (e *Endpoint) Serve(ctx context.Context, listener net.Listener, server Serv
 func (e *Endpoint) serveConn(ctx context.Context, raw net.Conn, server Server) error {
 	_, epochEnd := e.Lineage.getLineage() // It precedes the hello, so it ends no later than the epoch sent there.
 	handshakeContext, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	conn, label, err := e.handshake(handshakeContext, raw, tls.Server, e.Credentials.ServerConfig(server.Roles...), 0)
+	conn, label, err := e.handshake(handshakeContext, raw, false, e.Credentials.ServerConfig(server.Roles...), 0)
 	cancel()
 	if err == nil && label == 0 && server.Loops[conn.Peer.Role] != nil {
 		err = conn.socket.moveToLoop(server.Loops[conn.Peer.Role])
@@ -139,7 +139,7 @@ func (e *Endpoint) serveConn(ctx context.Context, raw net.Conn, server Server) e
 }
 
 // handshake runs TLS, then exchanges hellos. It returns the peer's stream label.
-func (e *Endpoint) handshake(ctx context.Context, raw net.Conn, wrap func(net.Conn, *tls.Config) *tls.Conn,
+func (e *Endpoint) handshake(ctx context.Context, raw net.Conn, isOutbound bool,
 	config *tls.Config, label uint32) (*Conn, uint32, error) {
 	if e.Loop != nil {
 		adopted, err := e.Loop.Adopt(raw)
@@ -152,6 +152,10 @@ func (e *Endpoint) handshake(ctx context.Context, raw net.Conn, wrap func(net.Co
 	config = config.Clone()
 	config.DynamicRecordSizingDisabled = true
 	socket, err := newSocket(raw)
+	wrap := tls.Server
+	if isOutbound {
+		wrap = tls.Client
+	}
 	// A certificate that replaces this one during the handshake is presented again later, which is harmless.
 	conn := &Conn{socket: socket, tls: wrap(socket, config), initialExpiry: e.Credentials.GetExpiry()}
 	if err == nil {
@@ -161,7 +165,7 @@ func (e *Endpoint) handshake(ctx context.Context, raw net.Conn, wrap func(net.Co
 		conn.Peer = pki.GetPeerIdentity(conn.tls.ConnectionState())
 		socket.peerName = conn.Peer.Name
 		socket.waitWhilePartitioned()
-		label, err = e.exchangeHellos(conn, label)
+		label, err = e.exchangeHellos(conn, label, isOutbound)
 	}
 	if !stop() {
 		err = ctx.Err()
@@ -180,7 +184,7 @@ type hello struct {
 	Lineage     Lineage
 }
 
-func (e *Endpoint) exchangeHellos(conn *Conn, label uint32) (peerLabel uint32, err error) {
+func (e *Endpoint) exchangeHellos(conn *Conn, label uint32, isOutbound bool) (peerLabel uint32, err error) {
 	if err := e.Lineage.checkRole(conn.Peer.Role); err != nil {
 		return 0, err
 	}
@@ -203,7 +207,7 @@ func (e *Endpoint) exchangeHellos(conn *Conn, label uint32) (peerLabel uint32, e
 		return 0, err
 	}
 	conn.PeerIncarnation, conn.PeerLineage = received.Incarnation, received.Lineage
-	return received.Label, e.Lineage.checkPeer(conn.Peer, received.Lineage)
+	return received.Label, e.Lineage.checkPeer(conn.Peer, received.Lineage, isOutbound)
 }
 
 func (c *Conn) startFraming() {

@@ -32,7 +32,7 @@ type Lineage struct {
 }
 
 // LineageTracker holds a node's Lineage. A guard sets its own. A gateway or a worker takes that of the first
-// guard that it meets, and keeps it for the life of the process. It is safe for concurrent use.
+// guard that it dials, and keeps it for the life of the process. It is safe for concurrent use.
 type LineageTracker struct {
 	isGuard bool
 
@@ -78,7 +78,7 @@ func (t *LineageTracker) RaiseEpoch(epoch protocol.ClusterEpoch) {
 	}
 }
 
-// GetEpochEnd returns a channel that is closed once a gateway or a worker has met a guard of a later epoch.
+// GetEpochEnd returns a channel that is closed once a gateway or a worker has dialed a guard of a later epoch.
 func (t *LineageTracker) GetEpochEnd() <-chan struct{} {
 	_, epochEnd := t.getLineage()
 	return epochEnd.Done()
@@ -121,8 +121,9 @@ func (t *LineageTracker) checkRole(role pki.Role) error {
 	return nil
 }
 
-// checkPeer returns why this node must not exchange messages with a peer, or nil.
-func (t *LineageTracker) checkPeer(peer pki.Identity, other Lineage) error {
+// checkPeer returns why this node must not exchange messages with a peer, or nil. Only a guard that this node has
+// dialed can set or end its epoch. Any other may run a copy of the cluster's data, such as a restored backup.
+func (t *LineageTracker) checkPeer(peer pki.Identity, other Lineage, isOutbound bool) error {
 	if t == nil {
 		return nil
 	}
@@ -131,8 +132,10 @@ func (t *LineageTracker) checkPeer(peer pki.Identity, other Lineage) error {
 	own := t.lineage
 	switch {
 	case own.Genesis == 0:
-		if peer.Role == pki.RoleGuard {
+		if peer.Role == pki.RoleGuard && isOutbound {
 			t.lineage = other
+		} else if peer.Role == pki.RoleGuard && other.Genesis != 0 {
+			return fmt.Errorf("this node accepts no connection from %s until it has reached one of its guards", peer.Name)
 		}
 	case other.Genesis == 0:
 		if t.isGuard && !t.isAdopted {
@@ -143,7 +146,7 @@ func (t *LineageTracker) checkPeer(peer pki.Identity, other Lineage) error {
 			"the one that differs from the majority is on another cluster's --data-dir", peer.Name, other.Genesis, own.Genesis)
 	case t.isGuard || other.Epoch == own.Epoch: // The replication protocol compares the epochs of guards.
 	default:
-		if peer.Role == pki.RoleGuard && other.Epoch > own.Epoch {
+		if peer.Role == pki.RoleGuard && isOutbound && other.Epoch > own.Epoch {
 			t.endEpoch()
 		}
 		return fmt.Errorf("%s is in epoch %d, and this node in epoch %d", peer.Name, other.Epoch, own.Epoch)

@@ -22,7 +22,8 @@ const (
 	restoreFormatVersion   = 4 // adds Restore, Ownerships, ChecksReservations, 8 predecessors and PrefillTokenTime
 	fencingFormatVersion   = 5 // adds the fencing tokens, Worker.ResultRetention and Worker.Predecessors
 	heldSlotsFormatVersion = 6 // adds HeldSlots, and key IDs of over 32 bits
-	latestFormatVersion    = 7 // adds TenantIDsEpoch
+	tenantIDsFormatVersion = 7 // adds TenantIDsEpoch
+	latestFormatVersion    = 8 // adds ShardCreations
 )
 
 // Change is one control log entry. Each list holds the new values of the
@@ -69,13 +70,17 @@ type Change struct {
 	HeldSlots []ModelHeldSlots
 	// TenantIDsEpoch replaces the catalog's if it is not 0.
 	TenantIDsEpoch protocol.ClusterEpoch
+	// ShardCreations omits the shards of epoch 0.
+	ShardCreations []ShardCreation
 }
 
 // Code implements codec.Codable.
 func (h *Change) Code(c *codec.Coder) {
 	version := uint8(formatVersion)
-	if h.TenantIDsEpoch != 0 {
+	if len(h.ShardCreations) > 0 {
 		version = latestFormatVersion
+	} else if h.TenantIDsEpoch != 0 {
+		version = tenantIDsFormatVersion
 	} else if len(h.HeldSlots) > 0 || h.getMaxKeyID() > math.MaxUint32 {
 		version = heldSlotsFormatVersion
 	} else if len(h.FencingTokens)+len(h.SubjectTokens) > 0 ||
@@ -146,10 +151,15 @@ func (h *Change) Code(c *codec.Coder) {
 	} else if c.IsDecoding() {
 		h.HeldSlots = nil
 	}
-	if version >= latestFormatVersion {
+	if version >= tenantIDsFormatVersion {
 		codec.Uint(c, &h.TenantIDsEpoch)
 	} else if c.IsDecoding() {
 		h.TenantIDsEpoch = 0
+	}
+	if version >= latestFormatVersion {
+		codec.Slice(c, &h.ShardCreations)
+	} else if c.IsDecoding() {
+		h.ShardCreations = nil
 	}
 }
 
@@ -186,6 +196,7 @@ type Catalog struct {
 	Ownerships       Ownerships
 	FencingTokens    FencingTokens
 	SubjectTokens    SubjectTokens
+	ShardCreations   []ShardCreation
 	// ChecksReservations never returns to false.
 	ChecksReservations bool
 	// TenantIDsEpoch is the last epoch in which Tenants was found to have the tenant IDs of every shard.
@@ -239,6 +250,8 @@ func (c *Catalog) ApplyReusingWorkers(change *Change) *Catalog {
 	next.Suspects = merge(c.Suspects, change.Suspects, func(s *Suspects) uint64 { return uint64(s.Model) })
 	next.HeldSlots = merge(c.HeldSlots, change.HeldSlots, func(m *ModelHeldSlots) uint64 { return uint64(m.Model) })
 	next.Ownerships = merge(c.Ownerships, change.Ownerships, func(o *Ownership) uint64 { return uint64(o.Tenant) })
+	next.ShardCreations = merge(c.ShardCreations, change.ShardCreations,
+		func(s *ShardCreation) uint64 { return uint64(s.Shard) })
 	if len(change.RemovedWorkers) > 0 {
 		next.Workers = slices.DeleteFunc(next.Workers, func(worker Worker) bool {
 			_, removed := slices.BinarySearch(change.RemovedWorkers, worker.ID)
@@ -300,6 +313,7 @@ func (c *Catalog) Snapshot() *Change {
 		FencingTokens:      c.FencingTokens,
 		SubjectTokens:      c.SubjectTokens,
 		TenantIDsEpoch:     c.TenantIDsEpoch,
+		ShardCreations:     c.ShardCreations,
 	}
 }
 

@@ -2,6 +2,8 @@ package catalog
 
 import (
 	"crypto/sha256"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/codec"
@@ -95,6 +97,11 @@ type Model struct {
 	LiveWorkers, LiveSlots, LiveCapacityRPS uint64
 	// FloorSumRPS and ReservedRPS sum the contracts of the current plan.
 	FloorSumRPS, ReservedRPS uint64
+}
+
+// IsPlaceholder reports whether the model only reserves the ID of one that a restore has lost.
+func (m *Model) IsPlaceholder() bool {
+	return m.LiveWorkers == 0 && strings.TrimRight(m.Name, "#") == "#"+strconv.Itoa(int(m.ID))
 }
 
 // GetShortfallRPS returns how far live capacity is below the sum of floors.

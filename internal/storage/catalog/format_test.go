@@ -23,3 +23,20 @@ func TestFormat6HasNoTenantIDsEpoch(t *testing.T) {
 	require.Equal(t, expected.Actor, decoded.Actor)
 	require.Zero(t, decoded.TenantIDsEpoch)
 }
+
+func TestFormat7HasNoShardCreations(t *testing.T) {
+	stored := append(append([]byte{7}, make([]byte, 30)...), 3)
+	require.Equal(t, stored, codec.Append(nil, &catalog.Change{TenantIDsEpoch: 3}))
+
+	current := new(catalog.Catalog).Apply(&catalog.Change{
+		Shards: []catalog.Shard{{ID: 0}, {ID: 1}}, ShardCreations: []catalog.ShardCreation{{Shard: 1, Epoch: 3}},
+	})
+	encoded := codec.Append(nil, current.Snapshot())
+	require.EqualValues(t, 8, encoded[0])
+	var decoded catalog.Change
+	require.NoError(t, codec.Decode(encoded, &decoded))
+	require.Equal(t, current.ShardCreations, decoded.ShardCreations)
+	require.NoError(t, codec.Decode(stored, &decoded))
+	require.EqualValues(t, 3, decoded.TenantIDsEpoch)
+	require.Empty(t, decoded.ShardCreations)
+}

@@ -66,6 +66,8 @@ type ShardResumption struct {
 	PlansVersion  uint64
 	// Voters are those of the log.
 	Voters []protocol.MemberID
+	// CreationEpoch is the epoch in which the shard was added.
+	CreationEpoch protocol.ClusterEpoch
 }
 
 // Code implements codec.Codable.
@@ -75,6 +77,7 @@ func (r *ShardResumption) Code(c *codec.Coder) {
 	codec.Int(c, &r.LastEntryTime)
 	codec.Uint(c, &r.PlansVersion)
 	codec.SliceFunc(c, &r.Voters, codec.Uint[protocol.MemberID])
+	codec.Uint(c, &r.CreationEpoch)
 }
 
 // HasLeftShard reports whether the removal of member id from the cluster has passed shard. A restore must not return

@@ -9,3 +9,11 @@ func (s *State) GetLastTenantID() (id protocol.TenantID) {
 	}
 	return id
 }
+
+// GetLastModelID returns the highest model ID that has an account, or 0.
+func (s *State) GetLastModelID() (id protocol.ModelID) {
+	for index := range s.accounts {
+		id = max(id, s.accounts[index].Model)
+	}
+	return id
+}
