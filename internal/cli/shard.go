@@ -55,9 +55,21 @@ func chooseAddedShardID(shards []admin.ShardStatus, replicas []string) (int, err
 			return shard.ID, nil
 		}
 	}
-	if id := len(shards) - 1; id > 0 && shards[id].Leader == "" && len(shards[id].PendingReplicas) == 0 {
-		return 0, fmt.Errorf("no shard was added: shard-%d, the last one added, has no known leader; "+
-			"'floorguard status' shows its replicas", id)
+	if id := len(shards) - 1; id > 0 && mayAwaitFirstLeader(&shards[id]) && matchesReplicas(&shards[id], replicas) {
+		return 0, fmt.Errorf("no shard was added: shard-%d, the last one added, has no known leader, so this command "+
+			"may repeat its addition; to add another shard, name other guards in --replicas", id)
 	}
 	return len(shards), nil
+}
+
+// mayAwaitFirstLeader reports whether shard is created, but no replica shows that it ever had a leader.
+// Before its first election, a shard's log has only its bootstrap entry.
+func mayAwaitFirstLeader(shard *admin.ShardStatus) bool {
+	return len(shard.PendingReplicas) == 0 && shard.Leader == "" && shard.Commit <= 1
+}
+
+// matchesReplicas reports whether names is empty, or lists exactly the replicas of shard, in any order.
+func matchesReplicas(shard *admin.ShardStatus, names []string) bool {
+	isUnlisted := func(replica admin.ReplicaStatus) bool { return !slices.Contains(names, replica.Name) }
+	return len(names) == 0 || len(names) == len(shard.Replicas) && !slices.ContainsFunc(shard.Replicas, isUnlisted)
 }

@@ -2,9 +2,11 @@ package heapmemory
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"os"
 	"runtime"
+	"runtime/pprof"
 	"strings"
 	"testing"
 	"time"
@@ -57,4 +59,26 @@ func TestOnlyABusyHeapGetsHeadroom(t *testing.T) {
 		require.True(t, isAdvised(t, uintptr(unsafe.Pointer(&allocated[len(allocated)-1]))))
 	}
 	runtime.KeepAlive(allocated)
+}
+
+func TestHeadroomNeedsFourCores(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	for coreCount, isExpected := range map[int]bool{3: false, 4: true} {
+		runtime.GOMAXPROCS(coreCount)
+		// The goroutine that maintains the headroom inherits the label.
+		label := fmt.Sprintf("headroom-with-%d-cores", coreCount)
+		ctx := blockingContext{t.Context()}
+		pprof.Do(t.Context(), pprof.Labels("test", label), func(context.Context) { require.NoError(t, PrepareHeap(ctx)) })
+		var profile strings.Builder
+		require.NoError(t, pprof.Lookup("goroutine").WriteTo(&profile, 1))
+		require.Equal(t, isExpected, strings.Contains(profile.String(), label), "%d cores", coreCount)
+	}
+}
+
+// blockingContext blocks each caller of Done until the context ends, so that it populates no memory and cannot exit.
+type blockingContext struct{ context.Context }
+
+func (c blockingContext) Done() <-chan struct{} {
+	<-c.Context.Done()
+	return c.Context.Done()
 }
