@@ -11,6 +11,8 @@
 | On shared connections, the gateway must accept, read and answer the whole flood to find the in-floor requests | None | |
 
 **Cost:** Such an address waits longer for its refusals. So do a contract's first connections, if they make a new address heavy before any has been read.
+An independent tester (a model) measured another: a contract that shares the flood's address without keep-alive got 12 to 15 refusals of 32, against 6 to 10.
+In that tester's eight runs of the last column below, all void, two missed floors (12 and 20), against 24 to 40 in each of four before.
 
 ## Measurements
 

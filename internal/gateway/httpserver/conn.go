@@ -81,6 +81,7 @@ type Conn struct {
 	headerAge time.Duration
 	// failedAccount is the account of the previous request if that got an error response.
 	failedAccount *Account
+	wasThrottled  bool
 	// requestCount includes the current request. isPipelined says that it arrived before the previous response.
 	requestCount int
 	isPipelined  bool

@@ -19,6 +19,7 @@ type Exchange interface {
 	SetAccount(*Account)
 	ReadBody(limit int, reserver Reserver) ([]byte, error)
 	ThrottleParsing(byteCount int) bool
+	WasThrottled() bool
 	MeasureInputAge() (age time.Duration, hasLeft bool)
 	EstimateInputWait() time.Duration
 	SetDisconnectListener(DisconnectListener)

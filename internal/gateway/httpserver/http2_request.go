@@ -49,6 +49,7 @@ type stream struct {
 	receiveWindow int
 	isInputEnded  bool
 	hasTimedOut   bool
+	wasThrottled  bool // Only the handler uses it.
 	// arrival is when the last frame reached the socket.
 	arrival time.Time
 	// maxFrameWait is the longest time that a frame before the last waited in the socket.
@@ -357,6 +358,7 @@ func (s *stream) throttleBody(byteCount int) bool {
 		s.conn.mutex.Lock()
 		s.readDeadline += delay // The wait does not count against ReadTimeout.
 		s.conn.mutex.Unlock()
+		s.wasThrottled = true
 		time.Sleep(delay)
 	}
 	return isReserved

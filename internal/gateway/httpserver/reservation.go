@@ -23,6 +23,7 @@ type Account struct {
 func (c *Conn) SetAccount(account *Account) {
 	account = cmp.Or(account, &c.server.anonymous)
 	c.chargeConnection(account)
+	c.wasThrottled = false
 	if c.failedAccount == account {
 		c.throttle(&account.errors, 1, c.server.AccountErrorsPerSecond)
 	}

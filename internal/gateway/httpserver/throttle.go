@@ -52,6 +52,7 @@ func (c *Conn) throttle(pacer *pacer, amount, rate int) bool {
 	if delay > 0 && !c.socket.IsServing() { // The event loop starts a request only while the pacer is not behind.
 		previous, _ := c.getPhase()
 		c.setPhase(phaseServing) // the wait does not count against ReadTimeout
+		c.wasThrottled = true
 		time.Sleep(delay)
 		c.setPhase(previous)
 	}
@@ -67,3 +68,8 @@ func (c *Conn) throttleBody(byteCount int) bool {
 func (c *Conn) ThrottleParsing(byteCount int) bool { return c.throttleBody(byteCount) }
 
 func (s *stream) ThrottleParsing(byteCount int) bool { return s.throttleBody(byteCount) }
+
+// WasThrottled reports whether a limit of its account has delayed the current request.
+func (c *Conn) WasThrottled() bool { return c.wasThrottled }
+
+func (s *stream) WasThrottled() bool { return s.wasThrottled }

@@ -24,7 +24,7 @@ type inputBacklog struct {
 // One that is older than DecisionTimeout does not count: after a pause, those are read slowly on purpose.
 func (m *Machine) recordInputAge(request *Request) {
 	if request.InputAge <= m.targetDelay || request.InputAge >= m.config.DecisionTimeout ||
-		request.Status.Class != protocol.Assured || request.Status.Replayed {
+		request.WasThrottled || request.Status.Class != protocol.Assured || request.Status.Replayed {
 		return
 	}
 	backlog := &m.backlog

@@ -67,3 +67,16 @@ func TestOtherSocketWaitsShedNoRecentRequest(t *testing.T) {
 		require.Zero(t, h.countShedRequests(bestEffortTenant, 100), name)
 	}
 }
+
+func TestThrottledRequestsShedNoOtherTenant(t *testing.T) {
+	h := newHarness(t, 1, RouteAuto)
+	h.targetDelay = 40 * time.Millisecond
+	for range 10 {
+		request := newUnkeyedRequest(assuredTenant)
+		request.InputAge, request.WasThrottled = 2*h.targetDelay, true
+		h.Submit(h.time, request)
+		h.runFor(h.targetDelay / 4)
+		h.update(request, protocol.Update{Class: protocol.Assured, State: protocol.StateQueued})
+	}
+	require.Zero(t, h.countShedRequests(bestEffortTenant, 10))
+}
