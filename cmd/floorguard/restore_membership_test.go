@@ -104,6 +104,8 @@ func TestShardFromBeforeARemovalRestoresWithTheRemovedGuardsBackup(t *testing.T)
 		require.NoError(collect, err)
 		require.NotContains(collect, voters, uint64(3))
 	}, waitTimeout, pollInterval)
+	require.NoError(t, c.processes["guard-3"].terminate()) // A removed guard is not backed up while it runs.
+	delete(c.processes, "guard-3")
 	c.requireOffline("backup", "--data-dir", c.getDataDirectory(3), "--to", late)
 	_, err := runCommand(t, "restore", "--from", early, "--from", late, "--name", "guard-3", "--data-dir", t.TempDir())
 	require.ErrorContains(t, err, "had left every group")

@@ -77,7 +77,8 @@ func newAuditVerifyCommand() *cobra.Command {
 		Use:   "verify",
 		Short: "Check the checksums and the hash chain of every copy of the log",
 		Long: `Check the checksums and the hash chain. Against a cluster, each replica checks its own disk.
-The exit status is 1 if a copy is damaged. A replica that does not answer is listed, and is not a failure.`,
+The exit status is 1 if a copy is damaged, or if, without --data-dir, the archives lack a shard.
+A replica that does not answer is listed, and is not a failure.`,
 		Example: "  floorguard audit verify --cluster cluster.json\n  floorguard audit verify --archive /mnt/audit",
 		Args:    rejectArguments,
 	}
@@ -91,9 +92,12 @@ The exit status is 1 if a copy is damaged. A replica that does not answer is lis
 		if err != nil {
 			return err
 		}
+		if err = results.Err(); err == nil && len(history.archives) > 0 && len(history.dataDirectories) == 0 {
+			err = audit.CheckArchivedShards(command.Context(), history.archives)
+		}
 		return errors.Join(
 			format.printResult(command.OutOrStdout(), map[string]any{"copies": results}, results.GetTable()),
-			results.Err(),
+			err,
 		)
 	}
 	return command
@@ -163,6 +167,9 @@ func newAuditArchiveCommand() *cobra.Command {
 			if err := reportAbandonedShards(command, *dataDirectory, isReported); err != nil {
 				return err
 			}
+			if err := reportAbsentShards(command, *dataDirectory, isReported); err != nil {
+				return err
+			}
 			copiedCount, err := audit.Archive(ctx, *dataDirectory, *archiveDirectory)
 			if err == nil {
 				err = reportLostRanges(command, *archiveDirectory, isLossReported)
@@ -194,6 +201,19 @@ func reportAbandonedShards(command *cobra.Command, dataDirectory string, isRepor
 	}
 	if len(abandoned) > 0 && len(hosted) == 1 { // the control group
 		return fmt.Errorf("the guard of %s no longer hosts any shard: continue the archive on another guard", dataDirectory)
+	}
+	return err
+}
+
+// reportAbsentShards names, once each, the other shards that an archive of dataDirectory does not receive.
+func reportAbsentShards(command *cobra.Command, dataDirectory string, isReported map[uint32]bool) error {
+	absent, err := audit.ListAbsentShards(dataDirectory)
+	for _, group := range absent {
+		if !isReported[group] {
+			isReported[group] = true
+			command.PrintErrf("skipping %s, which this guard does not host; archive it on one that does\n",
+				protocol.GetGroupName(group))
+		}
 	}
 	return err
 }

@@ -37,6 +37,12 @@ func CreateBackup(ctx context.Context, source, target string) (_ []CopiedGroup, 
 	if err != nil {
 		return nil, err
 	}
+	if err := waitForControlCommit(ctx, source); err != nil {
+		return nil, err
+	}
+	if err := waitForCurrentReplicas(ctx, source); err != nil {
+		return nil, err
+	}
 	for deadline := time.Now().Add(consistencyTimeout); ; {
 		images, err := captureSource(ctx, source, identities[0].Self, deadline)
 		if err != nil {

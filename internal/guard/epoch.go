@@ -213,19 +213,6 @@ func (n *Node) serveRestoreReport(peer pki.Identity, stream net.Conn) {
 	}
 }
 
-// serveTokenRecovery creates the admin token of an operator who has a current member's private key.
-func (n *Node) serveTokenRecovery(peer pki.Identity, stream net.Conn) {
-	hash := new(catalog.SecretHash)
-	n.serveControlCall(peer, stream, hash, func() control.Command {
-		return func(current *catalog.Catalog, change *catalog.Change) error {
-			if current.FindMember(peer.Name) == nil {
-				return fmt.Errorf("guard %q is not a member", peer.Name)
-			}
-			return control.RecoverToken(*hash)(current, change)
-		}
-	})
-}
-
 // serveControlCall decodes a Call into message, and executes its command if this process leads the control group.
 // It also confirms a refused command, which the caller must not repeat.
 func (n *Node) serveControlCall(

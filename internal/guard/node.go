@@ -161,6 +161,7 @@ func runNode(ctx context.Context, config Config, identity *identity, serve func(
 	n.goroutines.Go(n.measureSpeed)
 	n.goroutines.Go(n.measureSteal)
 	n.goroutines.Go(n.sampleContracts)
+	n.goroutines.Go(n.maintainLagLock)
 	n.goroutines.Go(n.followEpochs)
 	n.goroutines.Go(func() {
 		select {
@@ -298,6 +299,10 @@ func (n *Node) serveStream(peer pki.Identity, label uint32, stream net.Conn) {
 	}
 	if peer.Role == pki.RoleGuard && label == transport.LabelTokenRecovery {
 		n.serveTokenRecovery(peer, stream)
+		return
+	}
+	if peer.Role == pki.RoleGuard && label == transport.LabelForwardedTokenRecovery {
+		n.serveForwardedTokenRecovery(peer, stream)
 		return
 	}
 	if peer.Role == pki.RoleGuard && label == transport.LabelShardResumption {

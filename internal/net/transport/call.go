@@ -31,6 +31,8 @@ const (
 	LabelRelayedStream
 	// LabelShardPlans is a shard leader's control.ShardPlans.
 	LabelShardPlans
+	// LabelForwardedTokenRecovery is a LabelTokenRecovery call and its sender's name, for the control leader.
+	LabelForwardedTokenRecovery
 )
 
 const (

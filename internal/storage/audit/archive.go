@@ -93,6 +93,11 @@ func archiveClusterID(dataDirectory, archiveDirectory string) error {
 // Archive copies and verifies the sealed segments of a guard's data directory that
 // archiveDirectory lacks, and returns their count.
 func Archive(ctx context.Context, dataDirectory, archiveDirectory string) (copiedCount int, err error) {
+	lock, err := lockArchive(ctx, archiveDirectory)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { err = errors.Join(err, lock.Close()) }()
 	groups, err := checkArchive(ctx, dataDirectory, archiveDirectory)
 	if err != nil {
 		return 0, err
@@ -119,6 +124,11 @@ func ArchivePruned(
 	ctx context.Context,
 	dataDirectory, oldDirectory, archiveDirectory string,
 ) (copiedCount int, err error) {
+	lock, err := lockArchive(ctx, archiveDirectory)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { err = errors.Join(err, lock.Close()) }()
 	groups, err := checkArchive(ctx, dataDirectory, archiveDirectory)
 	if err != nil {
 		return 0, err

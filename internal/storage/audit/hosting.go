@@ -53,12 +53,8 @@ func SplitGroups(dataDirectory string) (hosted, abandoned []uint32, err error) {
 	if err != nil || identity.Member == 0 {
 		return groups, nil, err
 	}
-	image, err := wal.InspectImage(filepath.Join(dataDirectory, protocol.GetGroupName(protocol.ControlGroup)))
+	current, err := readDirectoryCatalog(dataDirectory)
 	if err != nil {
-		return nil, nil, err
-	}
-	current, err := ReadCatalog(image)
-	if err := errors.Join(err, image.Close()); err != nil {
 		return nil, nil, err
 	}
 	for _, group := range groups {
@@ -69,4 +65,32 @@ func SplitGroups(dataDirectory string) (hosted, abandoned []uint32, err error) {
 		}
 	}
 	return hosted, abandoned, nil
+}
+
+// ListAbsentShards returns the groups of the shards that the guard of dataDirectory neither hosts nor has abandoned.
+func ListAbsentShards(dataDirectory string) (absent []uint32, err error) {
+	identity, err := readIdentity(dataDirectory, dataIdentityName)
+	if err != nil || identity.Member == 0 {
+		return nil, err
+	}
+	groups, listError := Directories{dataDirectory}.ListGroups()
+	current, catalogError := readDirectoryCatalog(dataDirectory)
+	if err := errors.Join(listError, catalogError); err != nil {
+		return nil, err
+	}
+	for _, shard := range current.Shards {
+		if !slices.Contains(groups, shard.ID.Group()) && !slices.Contains(shard.Replicas, identity.Member) {
+			absent = append(absent, shard.ID.Group())
+		}
+	}
+	return absent, nil
+}
+
+func readDirectoryCatalog(dataDirectory string) (*catalog.Catalog, error) {
+	image, err := wal.InspectImage(filepath.Join(dataDirectory, protocol.GetGroupName(protocol.ControlGroup)))
+	if err != nil {
+		return nil, err
+	}
+	current, err := ReadCatalog(image)
+	return current, errors.Join(err, image.Close())
 }

@@ -53,6 +53,21 @@ func Verify(ctx context.Context, sources ...Source) (Verifications, error) {
 	return results, nil
 }
 
+// CheckArchivedShards fails if no archive has a running shard that their own control log names.
+func CheckArchivedShards(ctx context.Context, archives Directories) error {
+	log, err := Open(ctx, archives)
+	if err != nil {
+		return err
+	}
+	for index, segments := range log.shards {
+		if segments == nil {
+			err = errors.Join(err, fmt.Errorf("no --archive has %s: run 'audit archive' on a guard that hosts it",
+				protocol.GetGroupName(protocol.ShardID(index).Group())))
+		}
+	}
+	return err
+}
+
 func hasReachableCopy(copies []Verification) bool {
 	for _, result := range copies {
 		if !result.Unreachable {

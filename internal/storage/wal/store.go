@@ -17,6 +17,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// LockName is the file on which an open Store holds a POSIX record lock.
+const LockName = "lock"
+
 // ErrLogExists is returned by Create.
 var ErrLogExists = errors.New("already contains a log")
 
@@ -86,7 +89,7 @@ func lockStore(options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.lock, err = s.fileSystem.Lock(s.getPath("lock")); err != nil {
+	if s.lock, err = s.fileSystem.Lock(s.getPath(LockName)); err != nil {
 		return nil, fmt.Errorf("lock %s, which another process may be using: %w", s.path, err)
 	}
 	return s, nil

@@ -1,0 +1,55 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/floorguard/floorguard/internal/base/atomicfile"
+	"github.com/floorguard/floorguard/internal/base/wait"
+)
+
+const (
+	archiveLockName   = "archive.lock"
+	lockRetryInterval = 20 * time.Millisecond
+)
+
+// lockArchive waits until no other process writes to archiveDirectory. Closing the result releases the lock.
+func lockArchive(ctx context.Context, archiveDirectory string) (io.Closer, error) {
+	if err := createDurableDirectory(filepath.Clean(archiveDirectory)); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(filepath.Join(archiveDirectory, archiveLockName), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	for {
+		err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+		if err == nil || errors.Is(err, errors.ErrUnsupported) { // A file system without locks allows only one writer.
+			return file, nil
+		}
+		if !errors.Is(err, syscall.EWOULDBLOCK) || !wait.Sleep(ctx, lockRetryInterval) {
+			return nil, errors.Join(fmt.Errorf("locking %s: %w", file.Name(), err), ctx.Err(), file.Close())
+		}
+	}
+}
+
+// createDurableDirectory creates path and its missing parents, so that they survive a power loss.
+func createDurableDirectory(path string) error {
+	parent := filepath.Dir(path)
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+		return err
+	}
+	if err := createDurableDirectory(parent); err != nil {
+		return err
+	}
+	return errors.Join(os.MkdirAll(path, 0o700), atomicfile.SyncDirectory(vfs.Default, parent))
+}
