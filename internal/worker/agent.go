@@ -24,6 +24,8 @@ const (
 // agent runs the state machines under one mutex. The event loop reads the frames, runs the
 // timers and writes the output, so a simulated request costs no goroutine or channel operation.
 type agent struct {
+	takeover takeoverState
+
 	config       *Config
 	endpoint     *transport.Endpoint
 	epoch        time.Time

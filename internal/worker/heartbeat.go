@@ -222,6 +222,7 @@ func (a *agent) handleLeases(payload []byte) error {
 	if err := codec.Decode(payload, &leases); err != nil {
 		return err
 	}
+	a.loadResultsAfterTakeover(leases.Workers)
 	var before, after error
 	var lostCount uint64
 	a.Update(func(now protocol.Time, host *core.Host) {

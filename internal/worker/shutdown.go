@@ -33,6 +33,7 @@ func (a *agent) shutDown(ctx context.Context) {
 	logger.Info("withdrawing capacity and finishing open jobs", "timeout", a.config.ShutdownTimeout.String())
 	a.wasDrained = a.isDrained()
 	a.drainJobs(ctx, deadline)
+	a.takeover.disableLoading()
 	isOverdue := func() bool { return !time.Now().Before(deadline) }
 	isSaved := false
 	if a.config.DataDirectory != "" {

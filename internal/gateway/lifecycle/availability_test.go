@@ -9,6 +9,7 @@ import (
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 func (h *harness) requestAvailability(link *Link) (answer *protocol.Availability) {
@@ -52,4 +53,19 @@ func TestDialRequestForAnUnlistedAddressIsIgnored(t *testing.T) {
 	h := newHarness(t, 1, RouteAuto)
 	h.Workers.HandleDialRequest(h.time, &protocol.DialRequest{Address: "unlisted"})
 	require.Empty(t, h.dialed)
+}
+
+func TestMovedTenantsSilentShardPausesNoOtherTenantsRetention(t *testing.T) {
+	const reason = "no tenant's results expire on the healthy shard"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		h := newHarness(t, 3, RouteAuto)
+		h.Workers.HandleDialRequest(h.time, &protocol.DialRequest{Address: "worker-a"})
+		link := h.connectWorker()
+		owners := []catalog.Owner{{Shard: 1, State: catalog.OwnerSealed}, {Sequence: 1, Shard: 2}}
+		h.publish(catalog.Change{PlansVersion: 2, Plans: h.state.Plans,
+			Ownerships: catalog.Ownerships{{Tenant: lightTenant, Owners: owners}}})
+		h.silentShards[1] = true
+		h.runFor(10 * time.Second)
+		require.Contains(t, h.requestAvailability(link).Shards, protocol.ShardID(2), reason)
+	})
 }

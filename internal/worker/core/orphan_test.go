@@ -45,3 +45,38 @@ func TestCompletionOfAnOrphanIsReportedWithoutAnotherStop(t *testing.T) {
 	f.completeJob(1)
 	require.Equal(t, protocol.JobFinished, f.StopReplies[len(f.StopReplies)-1].State)
 }
+
+func TestCompletedOrphanIsBilledIfItsClientCanGetIt(t *testing.T) {
+	for _, scenario := range []string{"responsive", "reconnected", "keyed"} {
+		t.Run(scenario, func(t *testing.T) {
+			f, guard := newFixture(core.NewDefaultLimits(), 1, 0), workertest.NewReplies()
+			f.advanceTime(time.Second) // A Session takes the time 0 for no Ping.
+			f.sendDispatch(1, func(d *protocol.Dispatch) { d.IsKeyless = scenario != "keyed" })
+			f.completeJob(1)
+			var responsive *core.Session
+			switch scenario {
+			case "keyed":
+				f.Session.Close()
+			case "responsive":
+				responsive = f.Session
+			case "reconnected":
+				f.Session.Close()
+				responsive = workertest.NewReplies().Session
+				dispatch := workertest.NewDispatch(f.worker.Incarnation, 1, "body")
+				dispatch.IsKeyless = true
+				f.host.HandleDispatch(f.now, responsive, dispatch)
+			}
+			f.repeatStop(t, func() {
+				f.host.HandleStop(f.now, guard.Session,
+					&protocol.Stop{Incarnation: f.worker.Incarnation, Ticket: 1, Assignment: 1, Reason: protocol.StopOrphan})
+			}, 1500*time.Millisecond, responsive)
+			require.NotEmpty(t, guard.StopReplies)
+			for _, reply := range guard.StopReplies {
+				require.Equal(t, protocol.JobFinished, reply.State)
+				require.Equal(t, protocol.CodeNone, reply.Outcome.Cause)
+				require.True(t, reply.Outcome.Billed)
+			}
+			require.True(t, f.host.HasUnfetchedResult())
+		})
+	}
+}

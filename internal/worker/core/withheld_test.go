@@ -99,3 +99,13 @@ func TestKeylessJobThatCompletesAsItsGatewayDiesIsNotBilled(t *testing.T) {
 		require.False(t, f.resolveOrphan(t).Billed, reason)
 	})
 }
+
+func TestWithheldCompletionSurvivesAPauseOfItsGateway(t *testing.T) {
+	const reason = "a completed job fails although its client still waits"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		f := newWithheldFixture(t)
+		f.repeatStop(t, f.sendOrphanStop, 1500*time.Millisecond, nil)
+		require.NoError(t, f.host.HandleGatewayFrame(f.now, f.Session, protocol.FramePong, nil))
+		require.Equal(t, protocol.CodeNone, f.resolveOrphan(t).Cause, reason)
+	})
+}
