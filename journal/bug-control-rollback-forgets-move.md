@@ -3,11 +3,11 @@
 - **Found by** an independent tester (a model) of the operator's tools.
 - **Symptom.** The target shard had lost nothing, but a retry ran and was billed again on the source. `usage --tenant` omitted the target.
 - **Cause.** The restored catalog's ownerships replaced the later ones in the shard's log.
-- **Fix.** Before its first entry of an epoch, each shard has the control group merge its ownerships and exceed its plan version. The latest ownership wins,
-  without the shards that the catalog lacks. Until every shard has reported, no ownership changes otherwise, and the API keys stay suspended.
+- **Fix.** Before its first entry of an epoch, each shard has the control group merge its ownerships and exceed its plan version. The shard becomes
+  a sealed owner (bug-late-merge-runs-requests-twice.md). Until every shard has reported, the API keys stay suspended.
   `restore acknowledge --force` exists because a shard that is lost for good would otherwise suspend all tenants for ever.
   A rollback without `--restored` suspends nothing by itself, so a retry can still precede the merge (bug-undeclared-rollback.md).
-- **Test.** `TestControlRollbackKeepsTheMoveInAShardsLog`, `TestRestoredCatalogContinuesFromTheLatestMoveOfAnyShard`, `TestTenantReturnsFromAShardThatARestoreHasLost`,
+- **Test.** `TestControlRollbackKeepsTheMoveInAShardsLog`, `TestRestoredCatalogKeepsEveryShardThatOwnedATenant`, `TestTenantReturnsFromAShardThatARestoreHasLost`,
   `TestChangesThatDependOnLostStateNeedEveryShard`.
-- **Cost.** After a restore, one shard without a leader delays the acknowledgement for all tenants. In any new epoch it delays moves and `shard add`.
+- **Cost.** After a restore, one shard without a leader delays the acknowledgement for all tenants.
   A shard's first step of an epoch can wait for one control change and 50 ms.

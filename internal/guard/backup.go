@@ -84,16 +84,18 @@ func RestoreBackups(ctx context.Context, config RestoreConfig) (_ []CopiedGroup,
 	}
 	images := imageSet{}
 	defer func() { err = errors.Join(err, images.close()) }()
-	for index, source := range config.Sources {
-		captured, err := captureSource(ctx, source, identities[index].Self, time.Time{})
-		if err == nil {
-			err = images.mergeLatest(captured)
+	captured := make([]imageSet, len(config.Sources))
+	defer func() {
+		for _, source := range captured {
+			err = errors.Join(err, source.close())
 		}
-		if err != nil {
+	}()
+	for index, source := range config.Sources {
+		if captured[index], err = captureSource(ctx, source, identities[index].Self, time.Time{}); err != nil {
 			return nil, err
 		}
 	}
-	if err := images.removeLostShards(); err != nil {
+	if err := images.mergeSources(captured); err != nil {
 		return nil, err
 	}
 	images.dropRemovedVoters(images.getCatalog())

@@ -88,12 +88,11 @@ func captureSource(
 			}
 		}
 	}
-	return images, images.removeLostShards()
+	return images, images.removeLostShards(images.getCatalog())
 }
 
-// removeLostShards removes each shard whose ID the catalog has given to another since a restore.
-func (s imageSet) removeLostShards() (err error) {
-	current := s.getCatalog()
+// removeLostShards removes each shard whose ID current has given to another since a restore.
+func (s imageSet) removeLostShards(current *catalog.Catalog) (err error) {
 	for _, shard := range current.Shards {
 		if group := shard.ID.Group(); s[group] != nil && !current.HasGroup(group, s[group].creationEpoch) {
 			err = errors.Join(err, s.remove(group))
@@ -219,6 +218,19 @@ func (s imageSet) dropRemovedVoters(current *catalog.Catalog) {
 			image.voters = remaining
 		}
 	}
+}
+
+// mergeSources takes over the latest control log of sources, and the latest log of each shard of its catalog.
+// The terms of two shards with one ID are not comparable.
+func (s imageSet) mergeSources(sources []imageSet) (err error) {
+	for _, source := range sources {
+		err = errors.Join(err, s.mergeLatest(imageSet{protocol.ControlGroup: source[protocol.ControlGroup]}))
+		delete(source, protocol.ControlGroup)
+	}
+	for _, source := range sources {
+		err = errors.Join(err, source.removeLostShards(s.getCatalog()), s.mergeLatest(source))
+	}
+	return err
 }
 
 // mergeLatest takes over the images of other that are ahead of those of s, and closes the rest.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/wal"
 )
 
@@ -40,5 +41,29 @@ func TestRestoreTakesTheLogOfTheLatestTerm(t *testing.T) {
 		}
 		require.EqualValues(t, 3, images[protocol.ControlGroup].log.GetLastIndex())
 		require.NoError(t, images.close())
+	}
+}
+
+func TestRestoreTakesTheShardOfTheLatestCatalog(t *testing.T) {
+	const group = 2
+	captureImages := func(controlTerm, shardTerm uint64, creationEpoch protocol.ClusterEpoch) imageSet {
+		control, err := captureGroup(createLog(t, controlTerm), protocol.ControlGroup)
+		require.NoError(t, err)
+		shard, err := captureGroup(createLog(t, shardTerm), protocol.ControlGroup)
+		require.NoError(t, err)
+		control.catalog.Shards = []catalog.Shard{{ID: 0}, {ID: 1}}
+		control.catalog.ShardCreations = []catalog.ShardCreation{{Shard: 1, Epoch: creationEpoch}}
+		shard.creationEpoch = creationEpoch
+		return imageSet{protocol.ControlGroup: control, group: shard}
+	}
+	for currentEpoch, lostEpoch := range map[protocol.ClusterEpoch]protocol.ClusterEpoch{0: 3, 3: 0} {
+		for index := range 2 {
+			sources, images := make([]imageSet, 2), imageSet{}
+			sources[index], sources[1-index] = captureImages(2, 1, currentEpoch), captureImages(1, 5, lostEpoch)
+			expected := sources[index][group]
+			require.NoError(t, images.mergeSources(sources))
+			require.Same(t, expected, images[group])
+			require.NoError(t, images.close())
+		}
 	}
 }

@@ -10,23 +10,42 @@ import (
 
 	"github.com/floorguard/floorguard/internal/base/wait"
 	"github.com/floorguard/floorguard/internal/guard/routing"
+	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/net/transport"
 )
 
 // The control group's streams, which carry snapshots and sealed segments, take the routes of its messages
-// (routing/control_relay.go). A relayed stream starts with a routing.RelayedFrame that has no payload.
+// (routing/control_relay.go). A relayed stream starts with a streamHeader. A shard's calls to the control leader
+// take the same routes.
+
+// streamHeader is a routing.RelayedFrame without a payload, and the label of the stream at its destination.
+type streamHeader struct {
+	routing.RelayedFrame
+	label uint32
+}
+
+// Code implements codec.Codable.
+func (h *streamHeader) Code(c *codec.Coder) {
+	codec.Uint(c, &h.label)
+	h.RelayedFrame.Code(c)
+}
 
 // openControlStream opens a stream to the control replica of the guard to. The caller must end ctx after its use.
 func (n *Node) openControlStream(ctx context.Context, to protocol.MemberID) (net.Conn, error) {
-	return n.dialNextHop(ctx, routing.RelayedFrame{To: to, RemainingRelayCount: math.MaxUint32})
+	return n.openRoutedStream(ctx, to, protocol.ControlGroup+1)
+}
+
+// openRoutedStream opens a stream with label to the guard to, through relays if necessary. It is closed when ctx ends.
+func (n *Node) openRoutedStream(ctx context.Context, to protocol.MemberID, label uint32) (net.Conn, error) {
+	return n.dialNextHop(ctx, streamHeader{routing.RelayedFrame{To: to, RemainingRelayCount: math.MaxUint32}, label})
 }
 
 // dialNextHop returns a stream once it reaches header.To. The stream is closed when ctx ends, or when its link is
 // silent and another is not, so that its opener retries without waiting for a timeout.
-func (n *Node) dialNextHop(ctx context.Context, header routing.RelayedFrame) (stream net.Conn, err error) {
-	hop := n.router.AdvanceRoute(&header)
+func (n *Node) dialNextHop(ctx context.Context, header streamHeader) (stream net.Conn, err error) {
+	hop := n.router.AdvanceRoute(&header.RelayedFrame)
 	peer := n.peers.get(hop)
 	if peer == nil {
 		return nil, fmt.Errorf("unknown member %d", hop)
@@ -37,7 +56,7 @@ func (n *Node) dialNextHop(ctx context.Context, header routing.RelayedFrame) (st
 		waitForReplacedHop(ctx, func() bool { return n.router.IsHopReplaced(hop, header.To) })
 	}()
 	if header.From == 0 && hop == header.To {
-		stream, err = n.endpoint.DialStream(ctx, peer.member.Address, pki.RoleGuard, protocol.ControlGroup+1)
+		stream, err = n.endpoint.DialStream(ctx, peer.member.Address, pki.RoleGuard, header.label)
 	} else {
 		stream, err = n.endpoint.DialCall(ctx, peer.member.Address, pki.RoleGuard, transport.LabelRelayedStream, &header)
 	}
@@ -60,7 +79,7 @@ func waitForReplacedHop(ctx context.Context, isHopReplaced func() bool) {
 	}
 }
 
-// serveRelayedStream passes a stream for this guard to its control replica, and forwards any other.
+// serveRelayedStream serves a stream for this guard, and forwards any other.
 func (n *Node) serveRelayedStream(peer pki.Identity, stream net.Conn) {
 	via := n.peers.findID(peer.Name)
 	if via == 0 {
@@ -68,7 +87,7 @@ func (n *Node) serveRelayedStream(peer pki.Identity, stream net.Conn) {
 	}
 	ctx, cancel := context.WithCancel(n.ctx)
 	defer cancel()
-	var header routing.RelayedFrame
+	var header streamHeader
 	var next net.Conn
 	err := transport.ServeCall(ctx, stream, &header, func() (err error) {
 		if header.From == 0 {
@@ -79,12 +98,20 @@ func (n *Node) serveRelayedStream(peer pki.Identity, stream net.Conn) {
 		}
 		return err
 	})
-	switch group := n.GetGroup(protocol.ControlGroup); {
+	switch {
 	case err != nil: // The opener logs the failure.
 	case next != nil:
 		joinStreams(stream, next)
-	case group != nil && n.router.IsMember(header.From, header.FromName):
-		group.ServeStream(header.From, stream)
+	case n.router.IsMember(header.From, header.FromName):
+		n.serveRoutedStream(&header, stream)
+	}
+}
+
+// serveRoutedStream serves only the labels for which a relay's statement of the sender is sufficient.
+func (n *Node) serveRoutedStream(header *streamHeader, stream net.Conn) {
+	switch header.label {
+	case protocol.ControlGroup + 1, transport.LabelShardPlans, transport.LabelShardResumption:
+		n.serveStream(pki.Identity{Role: pki.RoleGuard, Name: header.FromName}, header.label, stream)
 	}
 }
 

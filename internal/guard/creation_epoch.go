@@ -75,7 +75,8 @@ func (n *Node) claimShardDirectory(current *catalog.Catalog, id protocol.ShardID
 }
 
 // setAsideLostShards moves the replicas of the shards that a restore has lost to the superseded directory. None of
-// them is open: the process restarts when its catalog's history is replaced.
+// them is open: the process restarts when its catalog's history is replaced. A replica stays until the restore is
+// acknowledged or its ID is assigned again, because a second restore from a later copy may have the shard.
 func (n *Node) setAsideLostShards() error {
 	if n.GetCatalog().Restore.Epoch == n.scannedEpoch {
 		return nil
@@ -90,6 +91,7 @@ func (n *Node) setAsideLostShards() error {
 	if err != nil {
 		return err
 	}
+	scannedEpoch := current.Restore.Epoch
 	for _, group := range groups {
 		if n.GetGroup(group) != nil {
 			continue
@@ -97,12 +99,16 @@ func (n *Node) setAsideLostShards() error {
 		name := protocol.GetGroupName(group)
 		epoch, isUsed, err := readCreationEpoch(filepath.Join(n.config.DataDirectory, name))
 		if err == nil && isUsed && epoch < current.Restore.Epoch && !current.HasGroup(group, epoch) {
+			if current.Restore.Loss != catalog.LossAcknowledged && int(group) > len(current.Shards) {
+				scannedEpoch = 0
+				continue
+			}
 			err = moveToSuperseded(&n.config, group, "a restore has lost the addition of "+name)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	n.scannedEpoch = current.Restore.Epoch
+	n.scannedEpoch = scannedEpoch
 	return nil
 }

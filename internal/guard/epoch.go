@@ -77,8 +77,8 @@ func (l *shardLeadership) waitForMergedCatalog() *catalog.Catalog {
 		if l.GetLeader().HasEnteredEpoch(current.Restore.Epoch) {
 			return current
 		}
-		plans := new(control.ShardPlans)
-		if plans.Version, plans.Ownerships = l.GetLeader().GetLoggedPlans(); plans.IsMerged(current) {
+		plans := control.NewShardPlans(current, l.host.id, l.GetLeader())
+		if plans.IsMerged(current) {
 			return current
 		}
 		// After a failure, the next round repeats the command.
@@ -141,7 +141,11 @@ func (n *Node) callControlLeader(
 	ctx, cancel := context.WithTimeout(ctx, controlCallTimeout)
 	defer cancel()
 	if leader := n.peers.get(n.GetLeader(protocol.ControlGroup)); leader != nil && leader.member.ID != n.self {
-		return n.endpoint.Call(ctx, leader.member.Address, pki.RoleGuard, label, message)
+		stream, err := n.openRoutedStream(ctx, leader.member.ID, label)
+		if err != nil {
+			return err
+		}
+		return transport.SendCall(ctx, stream, message)
 	}
 	_, _, err := n.ExecuteControl(ctx, 0, command)
 	return err

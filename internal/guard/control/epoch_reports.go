@@ -24,10 +24,10 @@ func MayHaveLostMoves(current *catalog.Catalog) bool {
 // checkShardReports fails if change needs the report of a shard, and that is missing.
 func (l *Leader) checkShardReports(change *catalog.Change) error {
 	shard := l.findUnconfirmedShard()
-	if shard == nil || !needsShardReports(l.catalog, change) {
+	if shard == nil || !l.needsShardReports(change) {
 		return nil
 	}
-	if l.reports[shard.ID].Epoch == l.catalog.Restore.Epoch || l.catalog.Elapsed-l.epochSince < ShardReportTimeout {
+	if l.reports[shard.ID].Epoch == l.catalog.Restore.Epoch || !l.hasReportTimeoutExpired() {
 		return ErrDeferred
 	}
 	return fmt.Errorf("after a restore or a move of the data, this change needs the tenants of every shard, "+
@@ -44,20 +44,33 @@ func (l *Leader) findUnconfirmedShard() *catalog.Shard {
 		report := l.reports[shard.ID]
 		isKnown := report.Epoch == epoch || current.TenantIDsEpoch == epoch ||
 			current.GetCreationEpoch(shard.ID.Group()) == epoch
-		if !isKnown || report.hasUnknownIDs(current) {
+		// A pending shard can have run only in a lost history.
+		isEmpty := len(shard.Pending) > 0 && current.Restore.Loss == catalog.NoLossKnown && l.hasReportTimeoutExpired()
+		if !isKnown && !isEmpty || report.hasUnknownIDs(current) {
 			return &current.Shards[index]
 		}
 	}
 	return nil
 }
 
-// needsShardReports reports whether change assigns a tenant, model or shard ID, starts a move, or creates an
+// mayHaveLostModels reports whether a new model must wait for a shard's report. A shard that is lost for good never
+// reports, so after ShardReportTimeout only an unacknowledged loss blocks models. A new tenant always waits: a reused
+// model ID mislabels bills, but a reused tenant ID discloses responses.
+func (l *Leader) mayHaveLostModels() bool {
+	return l.findUnconfirmedShard() != nil && (!l.hasReportTimeoutExpired() ||
+		l.catalog.Restore.Loss == catalog.LossUnacknowledged || l.hasUnreservedModelID())
+}
+
+func (l *Leader) hasReportTimeoutExpired() bool {
+	return l.catalog.Elapsed-l.epochSince >= ShardReportTimeout
+}
+
+// needsShardReports reports whether change assigns a tenant or model ID that a shard may have used, or creates an
 // API key that bypasses a suspension.
-func needsShardReports(current *catalog.Catalog, change *catalog.Change) bool {
+func (l *Leader) needsShardReports(change *catalog.Change) bool {
+	current := l.catalog
 	isNewTenant := func(tenant catalog.Tenant) bool { return current.GetTenant(tenant.ID) == nil }
-	isNewMove := func(ownership catalog.Ownership) bool { return ownership.ChangedAt == change.Time }
 	isNewAPIKey := func(key catalog.Key) bool { return key.Tenant != 0 && current.GetKey(key.ID) == nil }
-	return slices.ContainsFunc(change.Tenants, isNewTenant) || len(change.Models)+len(change.ShardCreations) > 0 ||
-		slices.ContainsFunc(change.Ownerships, isNewMove) ||
+	return slices.ContainsFunc(change.Tenants, isNewTenant) || len(change.Models) > 0 && l.mayHaveLostModels() ||
 		MayHaveLostMoves(current) && slices.ContainsFunc(change.Keys, isNewAPIKey)
 }

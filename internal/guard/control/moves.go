@@ -76,9 +76,6 @@ func (l *Leader) updateOwnerships(change *catalog.Change) {
 	if len(change.Ownerships)+len(change.Tenants) > 0 { // A command has changed what a step would overwrite.
 		return
 	}
-	if l.findUnconfirmedShard() != nil { // It may have a later state of any ownership.
-		return
-	}
 	if moving := l.catalog.Ownerships.FindMoving(); moving != nil {
 		l.advanceMove(change, moving)
 	} else {

@@ -4,39 +4,131 @@ import (
 	"slices"
 
 	"github.com/floorguard/floorguard/internal/net/codec"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 // A control group that resumed from copied data may be older than a shard, whose log then has moves and plan versions
 // that the catalog lacks. So each shard has MergeShardPlans committed before its first entry and its first report of
-// an epoch. No ownership changes otherwise until every shard has reported, so the latest ChangedAt is the last state.
+// an epoch. The merge only makes that shard a sealed owner of the tenants for which it may have request IDs or bills.
+// It changes no other owner, so it is safe in any order, and after any requests and moves of the new epoch.
 
 // ShardPlans is what a shard's log has copied from the catalogs of earlier epochs.
 type ShardPlans struct {
-	Version    uint64
-	Ownerships catalog.Ownerships
+	Version uint64
+	owners  []loggedOwner
+}
+
+// loggedOwner is the shard's own ownership of a tenant, sealed at the end of its log at the latest.
+type loggedOwner struct {
+	catalog.Owner
+	tenant protocol.TenantID
+}
+
+// Code implements codec.Codable.
+func (o *loggedOwner) Code(c *codec.Coder) {
+	o.Owner.Code(c)
+	codec.Uint(c, &o.tenant)
 }
 
 // Code implements codec.Codable.
 func (p *ShardPlans) Code(c *codec.Coder) {
 	codec.Uint(c, &p.Version)
-	codec.Slice(c, (*[]catalog.Ownership)(&p.Ownerships))
+	codec.Slice(c, &p.owners)
 }
 
-// IsMerged reports whether the plans of current replace p, and lose none of its moves.
-func (p *ShardPlans) IsMerged(current *catalog.Catalog) bool {
-	return p.Version < max(current.PlansVersion, 1) && len(p.listLostOwnerships(current)) == 0
+// ShardLog is the state of a shard that decides nothing until its plans are merged.
+type ShardLog interface {
+	GetLoggedPlans() (version uint64, ownerships catalog.Ownerships)
+	ComputeSeal(ownership *catalog.Ownership) protocol.Seal
 }
 
-func (p *ShardPlans) listLostOwnerships(current *catalog.Catalog) (lost catalog.Ownerships) {
-	for _, logged := range p.Ownerships {
-		known := current.Ownerships.Find(logged.Tenant)
-		if current.GetTenant(logged.Tenant) != nil && len(logged.Owners) > 0 &&
-			(known == nil || known.ChangedAt < logged.ChangedAt) {
-			lost = append(lost, logged)
+// NewShardPlans returns the plans version in the log of shard, and those of its own ownerships that current lacks.
+func NewShardPlans(current *catalog.Catalog, shard protocol.ShardID, log ShardLog) *ShardPlans {
+	version, ownerships := log.GetLoggedPlans()
+	plans := &ShardPlans{Version: version}
+	for _, tenant := range current.Tenants {
+		ownership := ownerships.Find(tenant.ID)
+		if ownership == nil {
+			if !current.HasOwner(&tenant, shard, catalog.OwnerExpired) {
+				continue
+			}
+			// The shard may have served the tenant under an earlier restore that lacked the moves of current.
+			ownership = &catalog.Ownership{Tenant: tenant.ID, Owners: []catalog.Owner{{Shard: shard}}}
+		}
+		var logged loggedOwner
+		for _, owner := range ownership.Owners {
+			if owner.Shard == shard { // The windows of a later period include those of an earlier one.
+				logged = loggedOwner{owner, ownership.Tenant}
+			}
+		}
+		if logged.tenant == 0 {
+			continue
+		}
+		if known := logged.findKnownOwner(current); known != nil && known.State < catalog.OwnerSealed {
+			continue // ComputeSeal scans all accounts.
+		}
+		if logged.State < catalog.OwnerSealed {
+			seal := log.ComputeSeal(ownership)
+			logged.State = catalog.OwnerSealed
+			logged.LastWindow, logged.LastEmbeddedWindow = seal.LastWindow, seal.LastEmbeddedWindow
+		}
+		if logged.isLost(current) {
+			plans.owners = append(plans.owners, logged)
 		}
 	}
-	return lost
+	return plans
+}
+
+// findKnownOwner returns the entry of o's shard in current, or nil. It skips the target of a move that can still be
+// cancelled.
+func (o *loggedOwner) findKnownOwner(current *catalog.Catalog) *catalog.Owner {
+	tenant := current.GetTenant(o.tenant)
+	if tenant == nil {
+		return nil
+	}
+	for _, owner := range current.ListOwners(tenant) {
+		if owner.Shard == o.Shard {
+			return &owner
+		} else if owner.State == catalog.OwnerActive {
+			break
+		}
+	}
+	return nil
+}
+
+// isLost reports whether current lets a request skip o's shard, although that may have its request ID.
+func (o *loggedOwner) isLost(current *catalog.Catalog) bool {
+	known := o.findKnownOwner(current)
+	if known == nil {
+		return current.GetTenant(o.tenant) != nil
+	}
+	return known.State >= catalog.OwnerSealed &&
+		(known.LastWindow < o.LastWindow || known.LastEmbeddedWindow < o.LastEmbeddedWindow)
+}
+
+// mergeOwners returns the tenant's owners in current, with o as the first. It requires o.isLost(current).
+func (o *loggedOwner) mergeOwners(current *catalog.Catalog) []catalog.Owner {
+	merged, owners := o.Owner, slices.Clone(current.ListOwners(current.GetTenant(o.tenant)))
+	if known := o.findKnownOwner(current); known != nil {
+		merged.State = min(merged.State, known.State)
+		merged.LastWindow = max(merged.LastWindow, known.LastWindow)
+		merged.LastEmbeddedWindow = max(merged.LastEmbeddedWindow, known.LastEmbeddedWindow)
+		owners = slices.DeleteFunc(owners, func(owner catalog.Owner) bool { return owner == *known })
+	}
+	// With unused sequence numbers, a redirect from before the merge skips no owner.
+	firstSequence := owners[len(owners)-1].Sequence + 1
+	owners = slices.Insert(owners, 0, merged)
+	for index := range owners {
+		owners[index].Sequence = firstSequence + uint32(index)
+	}
+	return owners
+}
+
+// IsMerged reports whether the plans of current replace p, and lose none of its owners.
+func (p *ShardPlans) IsMerged(current *catalog.Catalog) bool {
+	return p.Version < max(current.PlansVersion, 1) &&
+		!slices.ContainsFunc(p.owners, func(logged loggedOwner) bool { return logged.isLost(current) })
 }
 
 // MergeShardPlans makes plans.IsMerged true. It is idempotent.
@@ -46,33 +138,14 @@ func MergeShardPlans(plans *ShardPlans) Command {
 			return nil
 		}
 		change.PlansVersion, change.Plans = max(plans.Version, current.PlansVersion)+1, current.Plans
-		for _, ownership := range plans.listLostOwnerships(current) {
-			tenant := *current.GetTenant(ownership.Tenant)
-			ownership.PlansVersion, ownership.Owners = change.PlansVersion, removeLostOwners(current, &tenant, ownership.Owners)
-			for _, owner := range slices.Backward(ownership.Owners) {
-				if owner.State == catalog.OwnerActive {
-					tenant.Shard = owner.Shard
-				}
+		for _, logged := range plans.owners {
+			if logged.isLost(current) {
+				change.Ownerships = append(change.Ownerships, catalog.Ownership{
+					Tenant: logged.tenant, PlansVersion: change.PlansVersion, ChangedAt: change.Time,
+					Owners: logged.mergeOwners(current),
+				})
 			}
-			change.Tenants, change.Ownerships = append(change.Tenants, tenant), append(change.Ownerships, ownership)
 		}
 		return nil
 	}
-}
-
-// removeLostOwners returns owners without the shards that current lacks. If the last one is among those, the tenant
-// returns to its latest remaining shard.
-func removeLostOwners(current *catalog.Catalog, tenant *catalog.Tenant, owners []catalog.Owner) []catalog.Owner {
-	isLost := func(owner catalog.Owner) bool { return current.GetShard(owner.Shard) == nil }
-	last, remaining := owners[len(owners)-1], slices.DeleteFunc(slices.Clone(owners), isLost)
-	if isLost(last) {
-		last.Sequence, last.Shard = last.Sequence+1, tenant.Shard
-		if count := len(remaining); count > 0 {
-			last.Shard = remaining[count-1].Shard
-		}
-	} else if source, _ := (&catalog.Ownership{Owners: remaining}).GetMove(); source != nil {
-		return remaining
-	}
-	// As at the end of a move, the active owner's ledger answers for its own earlier period.
-	return append(slices.DeleteFunc(remaining, func(owner catalog.Owner) bool { return owner.Shard == last.Shard }), last)
 }

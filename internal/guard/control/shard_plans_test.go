@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/guard/control"
+	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
@@ -20,9 +22,19 @@ func (c *cluster) restoreCatalog(backup *catalog.Catalog) {
 	require.NoError(c.t, c.step(control.StartEpoch(protocol.ControlGroup, restoredEpoch)))
 }
 
+// shardLog is a log that ends with the plans, and at the time, of a catalog.
+type shardLog struct{ *catalog.Catalog }
+
+func (l shardLog) GetLoggedPlans() (uint64, catalog.Ownerships) { return l.PlansVersion, l.Ownerships }
+
+func (l shardLog) ComputeSeal(*catalog.Ownership) protocol.Seal {
+	return protocol.Seal{LastWindow: l.Time.Window(), LastEmbeddedWindow: l.Time.Window()}
+}
+
 // mergePlans acts as a shard whose log has the plans of logged.
 func (c *cluster) mergePlans(shard protocol.ShardID, logged *catalog.Catalog) {
-	plans := &control.ShardPlans{Version: logged.PlansVersion, Ownerships: logged.Ownerships}
+	plans := new(control.ShardPlans)
+	require.NoError(c.t, codec.Decode(codec.Append(nil, control.NewShardPlans(c.catalog, shard, shardLog{logged})), plans))
 	require.NoError(c.t, c.step(control.MergeShardPlans(plans)))
 	require.True(c.t, plans.IsMerged(c.catalog))
 	require.Greater(c.t, c.catalog.PlansVersion, logged.PlansVersion)
@@ -40,28 +52,110 @@ func (c *cluster) moveTenant(source, target protocol.ShardID) []*catalog.Catalog
 	return history
 }
 
-func TestRestoredCatalogContinuesFromTheLatestMoveOfAnyShard(t *testing.T) {
+// requireOwnersCover requires that the catalog leads each request to shard that logged, at endTime, leads to it.
+func (c *cluster) requireOwnersCover(shard protocol.ShardID, logged *catalog.Catalog, endTime protocol.Time) {
+	owners := c.catalog.ListOwners(c.catalog.GetTenant(1))
+	require.Len(c.t, catalog.ListShards(owners), len(owners))
+	for index, owner := range owners {
+		require.Equal(c.t, index == len(owners)-1, owner.State == catalog.OwnerActive)
+		require.Equal(c.t, index == len(owners)-1, owner.Shard == c.catalog.GetTenant(1).Shard)
+		require.True(c.t, index == 0 || owners[index-1].Sequence < owner.Sequence)
+	}
+	for _, expected := range logged.Ownerships.GetOwners(1) {
+		window := cmp.Or(expected.LastWindow, endTime.Window())
+		require.True(c.t, expected.Shard != shard || slices.ContainsFunc(owners, func(owner catalog.Owner) bool {
+			return owner.Shard == shard && owner.IsRequiredFor(window, window) && owner.IsRequiredFor(catalog.NoWindow, 0)
+		}), "%v lacks %v", owners, expected)
+	}
+}
+
+func TestRestoredCatalogKeepsEveryShardThatOwnedATenant(t *testing.T) {
 	c := newFullCluster(t, 0)
+	c.catalog.Settings.RequestIDRetention = time.Hour
+	c.interval = time.Second // Each change has its own window.
 	history := []*catalog.Catalog{c.catalog}
-	history = slices.Concat(history, c.moveTenant(0, 1), c.moveTenant(1, 0))
-	endTime, expectedShards := c.now, []protocol.ShardID{0, 1, 1, 1, 0, 0, 0}
-	for backupIndex, backup := range history {
-		for firstIndex, first := range history {
-			for secondIndex, second := range history {
-				c.now = endTime // Otherwise PrepareTimeout cancels a move whose source is still active.
+	history = slices.Concat(history, c.moveTenant(0, 1), c.moveTenant(1, 0), c.moveTenant(0, 1))
+	endTime := c.now
+	for _, backup := range history {
+		for _, first := range history {
+			for _, second := range history {
+				c.now = endTime
 				c.restoreCatalog(backup)
 				c.mergePlans(0, first)
 				c.acknowledgePlans(0)
+				served := c.catalog // Shard-0 serves requests before shard-1 returns.
 				c.mergePlans(1, second)
-				for _, shard := range []protocol.ShardID{0, 1, 0} {
+				for _, shard := range []protocol.ShardID{0, 1, 0, 1} {
 					c.acknowledgePlans(shard)
 				}
-				indexes := []int{backupIndex, firstIndex, secondIndex}
-				require.Nil(t, c.catalog.Ownerships.FindMoving(), "%v", indexes)
-				require.Equal(t, expectedShards[slices.Max(indexes)], c.catalog.GetTenant(1).Shard, "%v", indexes)
-				require.Equal(t, slices.Max(indexes) > 0, len(c.catalog.Ownerships.GetOwners(1)) == 2, "%v", indexes)
+				require.Nil(t, c.catalog.Ownerships.FindMoving())
+				c.requireOwnersCover(0, first, first.Time)
+				c.requireOwnersCover(1, second, second.Time)
+				if served.Ownerships.FindMoving() == nil {
+					c.requireOwnersCover(0, served, served.Time)
+					require.Equal(t, served.GetTenant(1).Shard, c.catalog.GetTenant(1).Shard)
+				}
 			}
 		}
+	}
+}
+
+func TestRestoreOfALaterCatalogKeepsRequestsSinceAnEarlierRestore(t *testing.T) {
+	c := newFullCluster(t, 0)
+	logged := *c.catalog
+	c.moveTenant(0, 1)
+	c.run(time.Minute)
+	logged.Time = c.now
+	c.restoreCatalog(c.catalog)
+	c.mergePlans(0, &logged)
+	require.True(t, c.catalog.Ownerships.GetOwners(1)[0].IsRequiredFor(catalog.NoWindow, logged.Time.Window()))
+}
+
+// newClusterWithLostShard returns an acknowledged restore without shard-1, which t0 has left.
+func newClusterWithLostShard(t *testing.T) *cluster {
+	c := newFullCluster(t, 0)
+	require.NoError(t, c.step(control.PutMember(catalog.Member{Name: "guard-1", Address: "guard-1:7000"})))
+	c.catalog.Settings.RequestIDRetention = time.Hour
+	c.moveTenant(0, 1)
+	c.moveTenant(1, 0)
+	c.restoreCatalog(c.catalog)
+	c.acknowledgePlans(0)
+	c.run(control.ShardReportTimeout)
+	require.NoError(t, c.step(control.AcknowledgeRestore))
+	return c
+}
+
+func addModel(current *catalog.Catalog, change *catalog.Change) error {
+	change.Models = []catalog.Model{{ID: protocol.ModelID(len(current.Models) + 1), Name: "new"}}
+	return nil
+}
+
+func (c *cluster) createTenant() error {
+	return c.step(control.ApplyTenants([]control.TenantSpec{{Name: "new"}}, false))
+}
+
+func TestLostShardBlocksNoExpiryMoveShardOrModel(t *testing.T) {
+	c := newClusterWithLostShard(t)
+	require.NoError(t, c.step(addModel))
+	require.NoError(t, c.step(control.AddShard(2, []protocol.MemberID{1})))
+	c.leader.HandleShardReport(protocol.ShardReport{Shard: 2, CreatedBy: 1, Epoch: restoredEpoch})
+	c.now = c.now.Add(c.catalog.Settings.RequestIDRetention + time.Minute)
+	c.run(time.Second)
+	require.Equal(t, catalog.OwnerExpired, c.catalog.Ownerships.GetOwners(1)[0].State)
+	c.moveTenant(0, 2)
+	require.Nil(t, c.catalog.Ownerships.FindMoving())
+	require.EqualValues(t, 2, c.catalog.GetTenant(1).Shard)
+}
+
+func TestPendingShardBlocksNewTenantsOnlyAfterALoss(t *testing.T) {
+	for _, epoch := range []protocol.ClusterEpoch{restoredEpoch - 1, restoredEpoch} {
+		c := newCluster(t, 1, 1)
+		require.NoError(t, c.step(control.PutMember(catalog.Member{Name: "guard-1", Address: "guard-1:7000"})))
+		require.NoError(t, c.step(control.AddShard(1, []protocol.MemberID{1})))
+		require.NoError(t, c.step(control.StartEpoch(protocol.ControlGroup, epoch)))
+		c.acknowledgePlans(0)
+		c.run(control.ShardReportTimeout)
+		require.Equal(t, epoch == restoredEpoch, c.createTenant() != nil, "epoch %d", epoch)
 	}
 }
 
@@ -76,19 +170,17 @@ func TestTenantReturnsFromAShardThatARestoreHasLost(t *testing.T) {
 		c.mergePlans(0, logged)
 		c.mergePlans(1, logged)
 		c.acknowledgePlans(0)
-		owners := c.catalog.Ownerships.GetOwners(1)
-		require.Equal(t, []catalog.Owner{{Sequence: 2}}, owners, "%v", logged.Ownerships)
+		owners := c.catalog.ListOwners(c.catalog.GetTenant(1))
+		require.Equal(t, []catalog.Owner{{Shard: 0}}, owners, "%v", logged.Ownerships)
 		require.Zero(t, c.catalog.GetTenant(1).Shard)
 	}
 }
 
 func TestChangesThatDependOnLostStateNeedEveryShard(t *testing.T) {
 	c := newFullCluster(t, 0)
-	require.NoError(t, c.step(control.PutMember(catalog.Member{Name: "guard-1", Address: "guard-1:7000"})))
 	backup := c.catalog
 	for _, command := range []control.Command{
-		control.MoveTenant("t0", 1),
-		control.AddShard(2, []protocol.MemberID{1}),
+		addModel,
 		control.CreateKeys([]catalog.Key{{Tenant: 1}}),
 	} {
 		c.restoreCatalog(backup)

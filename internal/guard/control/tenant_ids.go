@@ -52,11 +52,16 @@ func (l *Leader) reserveTenantIDs(change *catalog.Change) {
 	}
 }
 
+func (l *Leader) hasUnreservedModelID() bool {
+	return slices.ContainsFunc(l.catalog.Shards, func(shard catalog.Shard) bool {
+		return int(l.reports[shard.ID].LastModelID) > len(l.catalog.Models)
+	})
+}
+
 // reserveModelIDs adds a model, named "#ID", for the first model ID that only a shard knows.
 func (l *Leader) reserveModelIDs(change *catalog.Change) {
 	current := l.catalog
-	hasUnknownID := func(shard catalog.Shard) bool { return int(l.reports[shard.ID].LastModelID) > len(current.Models) }
-	if current.Restore.Epoch == 0 || len(change.Models) > 0 || !slices.ContainsFunc(current.Shards, hasUnknownID) {
+	if current.Restore.Epoch == 0 || len(change.Models) > 0 || !l.hasUnreservedModelID() {
 		return
 	}
 	name := fmt.Sprint("#", len(current.Models)+1)

@@ -307,7 +307,7 @@ func (l *Leader) registerWorkers(updates *workerUpdates) {
 			tracker.isNameInUse(&registration) {
 			continue
 		}
-		if l.catalog.FindModel(registration.Model) == nil && l.findUnconfirmedShard() != nil {
+		if l.catalog.FindModel(registration.Model) == nil && l.mayHaveLostModels() {
 			continue // The shard may have bills with the next model ID. The worker's next heartbeat registers again.
 		}
 		model := ensureModel(l.catalog, change, registration.Model)

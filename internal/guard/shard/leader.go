@@ -108,6 +108,11 @@ func (l *Leader) GetLoggedPlans() (uint64, catalog.Ownerships) {
 	return l.ledger.PlansVersion, l.ledger.Ownerships
 }
 
+// ComputeSeal returns the bounds of the decisions so far for the tenant of ownership.
+func (l *Leader) ComputeSeal(ownership *catalog.Ownership) protocol.Seal {
+	return l.ledger.GetSeal(ownership)
+}
+
 // GetSeal returns the seal for the control leader, once the shard has committed it as the source of a move.
 func (l *Leader) GetSeal(committedPlansVersion uint64) protocol.Seal {
 	moving := l.ledger.Ownerships.FindMoving()

@@ -27,7 +27,7 @@ const (
 	LabelShardResumption
 	// LabelIntroduction is the address of a guard, for a member that joined before it.
 	LabelIntroduction
-	// LabelRelayedStream is a routing.RelayedFrame. A stream of the control group follows it.
+	// LabelRelayedStream is a routing.RelayedFrame and the label of the stream that follows them.
 	LabelRelayedStream
 	// LabelShardPlans is a shard leader's control.ShardPlans.
 	LabelShardPlans
@@ -101,17 +101,22 @@ func (e *Endpoint) DialCall(
 	if err != nil {
 		return nil, err
 	}
-	defer context.AfterFunc(ctx, func() { _ = stream.Close() })()
-	payload := codec.Append(nil, message)
-	_, err = stream.Write(append(binary.LittleEndian.AppendUint32(nil, uint32(len(payload))), payload...))
-	if err == nil {
-		_, err = io.ReadFull(stream, make([]byte, 1))
-	}
-	if err != nil {
+	if err := SendCall(ctx, stream, message); err != nil {
 		_ = stream.Close()
 		return nil, err
 	}
 	return stream, nil
+}
+
+// SendCall is Call on an open stream.
+func SendCall(ctx context.Context, stream net.Conn, message codec.Codable) error {
+	defer context.AfterFunc(ctx, func() { _ = stream.Close() })()
+	payload := codec.Append(nil, message)
+	_, err := stream.Write(append(binary.LittleEndian.AppendUint32(nil, uint32(len(payload))), payload...))
+	if err == nil {
+		_, err = io.ReadFull(stream, make([]byte, 1))
+	}
+	return err
 }
 
 // ServeCall decodes the message of a Call, and confirms it if handle returns nil.
