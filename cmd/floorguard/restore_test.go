@@ -36,6 +36,11 @@ type completion struct {
 // sendCompletions sends count requests with the IDs PREFIX-0 and up, over all gateways. Each must be answered.
 func (c *testCluster) sendCompletions(apiKey, prefix string, count int) []completion {
 	c.Helper()
+	return c.sendCompletionsWithIDs(apiKey, func(index int) string { return fmt.Sprint(prefix, "-", index) }, count)
+}
+
+func (c *testCluster) sendCompletionsWithIDs(apiKey string, getRequestID func(int) string, count int) []completion {
+	c.Helper()
 	gateways, client := c.file.ListNodes(pki.RoleGateway), &http.Client{Timeout: 15 * time.Second}
 	completions := make([]completion, count)
 	var requests errgroup.Group
@@ -49,7 +54,7 @@ func (c *testCluster) sendCompletions(apiKey, prefix string, count int) []comple
 			}
 			request.Close = true
 			request.Header.Set("Authorization", "Bearer "+apiKey)
-			request.Header.Set("Idempotency-Key", fmt.Sprint(prefix, "-", index))
+			request.Header.Set("Idempotency-Key", getRequestID(index))
 			response, err := client.Do(request)
 			if err != nil {
 				return err
