@@ -56,16 +56,16 @@ func newAuditExportCommand() *cobra.Command {
 	return command
 }
 
-// checkLostData fails if a restore may have lost a part of a stated range. An export of the whole history, or
-// from a cursor, does not fail, because it would fail forever.
+// checkLostData fails if a restore may have lost a part of a range that has an end. An export without --to
+// only reports the loss, because that is how an incremental export continues past a restore.
 func checkLostData(command *cobra.Command, log *audit.Log, query audit.Query) error {
 	hasLostData, err := log.HasLostData(query)
-	if !hasLostData || query.After != "" {
+	if !hasLostData {
 		return err
 	}
 	const message = "the output may be incomplete: a restore may have lost records of this range; " +
 		"the 'restore' record of an export without filters has the period"
-	if query.From.IsZero() && query.To.IsZero() {
+	if query.To.IsZero() {
 		command.PrintErrln(message)
 		return nil
 	}

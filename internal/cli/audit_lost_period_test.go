@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/audit/audittest"
@@ -32,17 +33,27 @@ func TestExportOfALostPeriodFails(t *testing.T) {
 		err := root.ExecuteContext(t.Context())
 		return messages.String(), err
 	}
+	var records bytes.Buffer
+	root := NewRootCommand()
+	root.SetOut(&records)
+	root.SetErr(io.Discard)
+	root.SetArgs([]string{"audit", "export", "--data-dir", data})
+	require.NoError(t, root.ExecuteContext(t.Context()))
+	restoreCursor := gjson.Get(records.String(), `..#(type=="restore").cursor`).Str
 	const expected = "a restore may have lost records"
-	for _, flags := range []string{"--from 1800000110 --to 1800000120", "--from 1800000110", "--to 1800000120"} {
+	for _, flags := range []string{"--from 1800000110 --to 1800000120", "--to 1800000120",
+		"--after 1@1.0:0:1 --to 1800000300"} {
 		_, err := runExport(flags)
 		require.ErrorContains(t, err, expected, flags)
 	}
-	for _, flags := range []string{"--to 1800000090", "--from 1800000210"} {
+	for _, flags := range []string{"--to 1800000090", "--from 1800000210", "--after " + restoreCursor} {
 		messages, err := runExport(flags)
 		require.NoError(t, err, flags)
 		require.Empty(t, messages, flags)
 	}
-	messages, err := runExport("")
-	require.NoError(t, err)
-	require.Contains(t, messages, expected)
+	for _, flags := range []string{"", "--from 1800000110", "--after 1@1.0:0:1"} {
+		messages, err := runExport(flags)
+		require.NoError(t, err, flags)
+		require.Contains(t, messages, expected, flags)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"io"
 	"strconv"
 	"time"
@@ -35,10 +36,19 @@ func (l *Log) Export(ctx context.Context, query Query, output io.Writer) error {
 	return nil
 }
 
-// HasLostData reports whether a restore may have lost records in the range of query.
+// HasLostData reports whether a restore may have lost records in the range of query, after its cursor.
 func (l *Log) HasLostData(query Query) (bool, error) {
 	selected, err := l.resolveQuery(query)
-	return err == nil && l.control.hasLossBetween(selected.from, selected.to), err
+	after, cursorError := parseCursor(query.After)
+	if err := errors.Join(err, cursorError); err != nil {
+		return false, err
+	}
+	for _, change := range l.control.changes {
+		if len(after.indexes) > 0 && change.index <= after.indexes[protocol.ControlGroup] {
+			selected.from = max(selected.from, change.Time)
+		}
+	}
+	return l.control.hasLossBetween(selected.from, selected.to), nil
 }
 
 // lineWriter appends the records of one entry. It avoids reflection, which would
