@@ -154,3 +154,16 @@ refusing best-effort requests while congested, as the release did, gave 544,000;
 | `c77a092` | 10 | Pass | 0 | 25 / 48 | 54, 25, 17 |
 | `1f7e783` | 30 | Pass | 0 | 24 / 49 | 52, 24, 16 |
 | `c77a092` | 56 | P7 failed for 1 contract | 851 | 35 / 167 | 52, 23, 17 |
+
+The same on a later build. Late requests are those of all phases.
+
+| Build | Wait for the host's CPUs, s | Verdict | Missed floors | Late requests | Added p99, ms | Longest stall of the leader kill, ms |
+|---|---|---|---|---|---|---|
+| `1f7e783` | 315 | P1 failed; P7 void, because the generator lagged | 225 | 1,528,848 | 1,891 | 2,100 |
+| `53baa05` | 80 | P7 failed | 0 | 6,142 | 143 | 324 |
+| `1f7e783` | 112 | Pass | 0 | 335 | 61 | 207 |
+| `53baa05` | 60 | Pass | 0 | 6 | 75 | 283 |
+| `1f7e783` | 30 | Pass | 0 | 620 | 73 | 349 |
+| `53baa05` | 5 | Pass | 0 | 4 | 47 | 227 |
+
+The release passed with a longer wait than that of the new build's failed run, so the wait alone does not explain that failure. The median CPU time of a whole run differed by 0.4%.
