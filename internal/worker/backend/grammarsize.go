@@ -17,8 +17,6 @@ const (
 	builtInRuleBytes = 2048
 	// ruleSyntaxBytes bounds the fixed text of one rule, and of its use in another.
 	ruleSyntaxBytes = 64
-	// maxOpenRangeBound is the limit of checkOpenIntegerRange.
-	maxOpenRangeBound = 1e15
 )
 
 // grammarChecker visits a schema as the converter of llama.cpp and Ollama does: the same keywords, in the same order
@@ -164,13 +162,14 @@ func (g grammarChecker) checkUnion(keyword string, elements []any, nameBytes int
 // checkOpenIntegerRange refuses a range with one bound that only integers beyond 10^15 satisfy. Its grammar can have
 // a repetition such as {16,15}, on which the parser loops. The converter reads the limit of an int64 as no bound.
 func checkOpenIntegerRange(schema map[string]any) error {
+	const maxBound = 1e15
 	lower, hasLower := getFirstKeyword(schema, "minimum", "exclusiveMinimum").(float64)
 	upper, hasUpper := getFirstKeyword(schema, "maximum", "exclusiveMaximum").(float64)
 	if upper >= math.MaxInt64 && upper < math.MaxUint64 {
 		upper = math.MinInt64 // It overflows.
 	}
-	if lower > maxOpenRangeBound && (!hasUpper || math.Abs(upper) >= math.MaxInt64) ||
-		upper < -maxOpenRangeBound && (!hasLower || math.Abs(lower) >= math.MaxInt64) {
+	if lower > maxBound && (!hasUpper || math.Abs(upper) >= math.MaxInt64) ||
+		upper < -maxBound && (!hasLower || math.Abs(lower) >= math.MaxInt64) {
 		return errors.New(`the schema's integer with a bound of 16 or more digits needs both "minimum" and "maximum", ` +
 			"each of less than 2^63 in magnitude")
 	}

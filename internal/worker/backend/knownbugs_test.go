@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
@@ -205,7 +206,7 @@ func TestLlamaCppGetsAPatternForWordsOfAMinimumLength(t *testing.T) {
 	const reason = "a pattern that the server can serve is refused"
 	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
 		checker := schemaChecker{isLlamaCpp: true}
-		require.NoError(t, checker.checkPattern(rewritePattern(`^([a-z]{2,30} ?){1,100}$`, true)), reason)
+		require.NoError(t, checker.checkPattern(rewritePattern(`^([a-z]{2,30} ?){1,100}$`)), reason)
 	})
 }
 
@@ -260,16 +261,54 @@ func TestOutputOfLlamaCppEscapesALiteralOfItsPattern(t *testing.T) {
 	})
 }
 
-func TestAmbiguousPatternAllowsANewline(t *testing.T) {
-	t.Parallel()
-	const reason = "the grammar forbids a newline that the pattern allows"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+const schemaMismatchReason = "the server's grammar differs from the schema"
+
+// schemaOutputCase has the keywords of a property, and a pattern for its value from generateForSchema.
+type schemaOutputCase struct{ keywords, preferredCharacters, expectedPattern string }
+
+func buildSchemaOutputTest(cases map[string]schemaOutputCase) func(*testing.T) {
+	return func(t *testing.T) {
 		config, _ := startLlamaServer(t)
 		f := startFixture(t, config, 2, time.Second)
-		const format = `{"pattern":"^\\s(\\w{1,30}\\s*){1,%d}$"}`
-		require.Equal(t, `"\n`, generateForSchema(f, fmt.Sprintf(format, 2), `n\`, 3).Raw)
-		require.Equal(t, `"\n`, generateForSchema(f, fmt.Sprintf(format, 50), `n\`, 3).Raw, reason)
-	})
+		for name, test := range cases {
+			schema := `{"properties":{"a":{` + test.keywords + `}},"required":["a"]}`
+			output := generateForSchema(f, schema, test.preferredCharacters, 300)
+			assert.Regexp(t, "^"+test.expectedPattern+"$", output.Get("a|@ugly").Raw, "%s: %s", name, schemaMismatchReason)
+		}
+	}
+}
+
+func TestOutputOfLlamaCppMatchesAPatternWithAShorthandClass(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, schemaMismatchReason, buildSchemaOutputTest(map[string]schemaOutputCase{
+		"digit":       {`"pattern":"^\\d$"`, `4`, `"4"`},
+		"punctuation": {`"pattern":"^a\\-$"`, `a`, `"a-"`},
+	}))
+}
+
+func TestOutputOfLlamaCppObeysFlagsAndNestedAnchors(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, schemaMismatchReason, buildSchemaOutputTest(map[string]schemaOutputCase{
+		"flag":   {`"pattern":"^(?i)b$"`, `B`, `"B"`},
+		"anchor": {`"pattern":"^(^a$|^b$)$"`, `^b`, `"b"`},
+	}))
+}
+
+func TestOutputOfLlamaCppObeysTheOnlyBoundOfAnInteger(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, schemaMismatchReason, buildSchemaOutputTest(map[string]schemaOutputCase{
+		"minimum": {`"type":"integer","minimum":1000`, `}01`, `1000`},
+		"maximum": {`"type":"integer","maximum":-5`, `}01`, `-10`},
+		"digits":  {`"type":"integer","minimum":1000`, `7}`, `7{17,}`},
+	}))
+}
+
+func TestLargeUpperBoundKeepsTheSchemaOfLlamaCpp(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, schemaMismatchReason, buildSchemaOutputTest(map[string]schemaOutputCase{
+		"items":   {`"items":{"const":1},"maxItems":2000`, `]`, `\[\]`},
+		"pattern": {`"pattern":"^[a-z]{1,2000}$"`, `"a`, `"a"`},
+	}))
 }
 
 func TestConformingOutputFailsNoOtherRequestInAUnifiedCache(t *testing.T) {

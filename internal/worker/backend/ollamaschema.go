@@ -17,6 +17,8 @@ const (
 	// minOllamaGrammarBytes and maxOllamaGrammarBytes delimit the size of Ollama's buffer for a grammar.
 	minOllamaGrammarBytes = 32 << 10
 	maxOllamaGrammarBytes = 1 << 20
+	// supportedEscapes are the characters that both servers accept after a backslash outside a class.
+	supportedEscapes = `trn\"[]^$.()|{}*+?`
 )
 
 var (
@@ -99,7 +101,7 @@ func checkOllamaPattern(pattern string) error {
 			// The converter would repeat only the last digit.
 			err = fmt.Errorf("it repeats %s, which is supported only within a class", token)
 		case token[0] == '\\':
-			err = checkEscapes(token, `trn\"[]^$.()|{}*+?`)
+			err = checkEscapes(token, supportedEscapes)
 		case token[0] == '{':
 			counts, _ := parseRepetition(token)
 			if counts.minimum > maxOllamaRepetitions ||

@@ -50,7 +50,7 @@ func parseCharacterSet(token string) (set characterSet) {
 // patternTerm describes the position automaton of a part of a regular expression, with its repetitions expanded.
 // The zero value matches nothing.
 type patternTerm struct {
-	matchesEmptyText bool
+	emptyPaths emptyPaths
 	// continuations are the characters that may extend a complete match, or a superset of them.
 	characters, firstCharacters, continuations characterSet
 	// firstCount and lastCount are the counts of the states with which a match can start and end.
@@ -62,34 +62,42 @@ type patternTerm struct {
 }
 
 func newCharacterTerm(set characterSet) patternTerm {
-	return patternTerm{characters: set, firstCharacters: set, firstCount: 1, lastCount: 1, activeLastCount: 1}
+	term := patternTerm{characters: set, firstCharacters: set, firstCount: 1, lastCount: 1, activeLastCount: 1}
+	return term.saturateCounts()
 }
+
+func newEmptyTerm() patternTerm {
+	return patternTerm{emptyPaths: emptyPaths{matchCount: 1}}.saturateCounts()
+}
+
+func (t patternTerm) matchesEmptyText() bool { return t.emptyPaths.matchCount > 0 }
 
 func (t patternTerm) saturateCounts() patternTerm {
 	t.firstCount, t.lastCount = min(t.firstCount, maxTermCount), min(t.lastCount, maxTermCount)
 	t.transitionCount, t.ambiguousCount = min(t.transitionCount, maxTermCount), min(t.ambiguousCount, maxTermCount)
 	t.activeLastCount = min(t.activeLastCount, maxTermCount)
+	t.emptyPaths = t.emptyPaths.clampCounts()
 	return t
 }
 
 // appendTerm returns the term that matches t and then next.
 func (t patternTerm) appendTerm(next patternTerm) patternTerm {
 	result := patternTerm{
-		matchesEmptyText: t.matchesEmptyText && next.matchesEmptyText,
-		characters:       t.characters.unite(next.characters),
-		firstCharacters:  t.firstCharacters,
-		continuations:    next.continuations,
-		firstCount:       t.firstCount,
-		lastCount:        next.lastCount,
-		activeLastCount:  next.activeLastCount,
-		transitionCount:  t.transitionCount + t.lastCount*next.firstCount + next.transitionCount,
-		ambiguousCount:   max(t.ambiguousCount, next.ambiguousCount),
+		emptyPaths:      t.emptyPaths.appendPaths(next.emptyPaths),
+		characters:      t.characters.unite(next.characters),
+		firstCharacters: t.firstCharacters,
+		continuations:   next.continuations,
+		firstCount:      t.firstCount,
+		lastCount:       next.lastCount,
+		activeLastCount: next.activeLastCount,
+		transitionCount: t.transitionCount + t.lastCount*next.firstCount + next.transitionCount,
+		ambiguousCount:  max(t.ambiguousCount, next.ambiguousCount),
 	}
-	if t.matchesEmptyText {
+	if t.matchesEmptyText() {
 		result.firstCharacters = t.firstCharacters.unite(next.firstCharacters)
 		result.firstCount += next.firstCount
 	}
-	if next.matchesEmptyText {
+	if next.matchesEmptyText() {
 		result.continuations = t.continuations.unite(next.continuations)
 		result.lastCount += t.lastCount
 		result.activeLastCount += t.activeLastCount
@@ -105,19 +113,19 @@ func (t patternTerm) appendTerm(next patternTerm) patternTerm {
 // addAlternative returns the term that matches t or other.
 func (t patternTerm) addAlternative(other patternTerm) patternTerm {
 	result := patternTerm{
-		matchesEmptyText: t.matchesEmptyText || other.matchesEmptyText,
-		characters:       t.characters.unite(other.characters),
-		firstCharacters:  t.firstCharacters.unite(other.firstCharacters),
-		continuations:    t.continuations.unite(other.continuations),
-		firstCount:       t.firstCount + other.firstCount,
-		lastCount:        t.lastCount + other.lastCount,
-		activeLastCount:  t.activeLastCount + other.activeLastCount,
-		transitionCount:  t.transitionCount + other.transitionCount,
-		ambiguousCount:   t.ambiguousCount + other.ambiguousCount,
+		emptyPaths:      t.emptyPaths.addAlternative(other.emptyPaths),
+		characters:      t.characters.unite(other.characters),
+		firstCharacters: t.firstCharacters.unite(other.firstCharacters),
+		continuations:   t.continuations.unite(other.continuations),
+		firstCount:      t.firstCount + other.firstCount,
+		lastCount:       t.lastCount + other.lastCount,
+		activeLastCount: t.activeLastCount + other.activeLastCount,
+		transitionCount: t.transitionCount + other.transitionCount,
+		ambiguousCount:  t.ambiguousCount + other.ambiguousCount,
 	}
 	if t.firstCharacters.overlaps(other.firstCharacters) {
 		result.continuations = result.characters
-	} else if result.matchesEmptyText {
+	} else if result.matchesEmptyText() {
 		result.continuations = result.continuations.unite(result.firstCharacters)
 	}
 	return result.saturateCounts()
@@ -130,12 +138,15 @@ func (t patternTerm) repeatTerm(counts repetition) patternTerm {
 		copyCount, loopCount = minimum+1, 1
 	}
 	if copyCount == 0 {
-		return patternTerm{matchesEmptyText: true}
+		return newEmptyTerm()
 	}
 	result, linkCount := t, copyCount-1
-	result.matchesEmptyText = t.matchesEmptyText || minimum == 0
+	if t.firstCount == 0 { // The server visits each copy of "()", which has no transition to count.
+		t.emptyPaths = t.emptyPaths.addAlternative(t.emptyPaths)
+	}
+	result.emptyPaths = t.emptyPaths.repeatPaths(minimum, copyCount+loopCount)
 	result.lastCount *= copyCount - max(minimum, 1) + 1
-	if t.matchesEmptyText { // Each copy leads to all later ones.
+	if t.matchesEmptyText() { // Each copy leads to all later ones.
 		linkCount = copyCount * (copyCount - 1) / 2
 		result.firstCount, result.lastCount = copyCount*t.firstCount, copyCount*t.lastCount
 	}

@@ -44,3 +44,25 @@ func TestAmbiguousPatternKeepsLlamaCppLive(t *testing.T) {
 		assert.True(t, result.Outcome.Billed, "%s: %s", pattern, result.Body)
 	}
 }
+
+func TestPatternWithManyEmptyPathsIsRefused(t *testing.T) {
+	for _, isLlamaCpp := range []bool{false, true} {
+		checker := schemaChecker{isLlamaCpp: isLlamaCpp}
+		for _, pattern := range []string{
+			`^(a?|b?){40}$`, `^x(a?|b?){0,40}y$`, `^((a?)?){40}$`, `^(a||){40}$`, `^((a?){0,5}){12}$`,
+			`^((|){1999}){1999}$`, `^(($|){1999}){1999}$`, `^((){1999}){1999}$`, `^((a{0}){1999}){1999}$`,
+			`^(x(|){4}(|){4})((|){4}(|){4}y)$`, `^((a?|b?){8}x(c?|d?){8})*$`, `^` + strings.Repeat(`(a?|b?)`, 40) + `$`,
+		} {
+			assert.ErrorIs(t, checker.checkPattern(rewritePattern(pattern)), errAmbiguousPattern, pattern)
+		}
+	}
+}
+
+func TestPatternWithFewEmptyPathsIsAccepted(t *testing.T) {
+	for _, pattern := range []string{
+		`^(a?|b){40}$`, `^(a?|$){40}$`, `^(a?|b?){8}$`, `^(a?){0,100}$`, `^(([a-z]*|[0-9]*),){1,500}$`, `^(.*\n?){1,40}$`,
+		`^([a-z]*)?( *)?([0-9]*)?()?$`, `^([a-z]*(,|$))+$`, `^(.*(\n|$))+$`,
+	} {
+		assert.NoError(t, new(schemaChecker).checkPattern(rewritePattern(pattern)), pattern)
+	}
+}

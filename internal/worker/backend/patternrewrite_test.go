@@ -29,7 +29,7 @@ func TestOutputOfLlamaCppMatchesAPatternWithAQuantifiedEscape(t *testing.T) {
 	f := startFixture(t, config, 2, time.Second)
 	for _, pattern := range []string{
 		`^xyz\.?$`, `^xy\+{2}$`, `^x"?$`, `^x(a\.?)*$`, `^xé?$`, `^xé{2}$`, `^x\x41{2}$`, `^xa+?$`, `^x[a-c]{2,3}?$`,
-		`^a$|^b$`, `^\d{3}\-\d{2}\/?$`, `^\w\s\S\D\W$`, `^[\w.\-]{3}@[\d-z]{2}$`, `^[\s\S]{3}$`, `^[^\s"\\]{3}$`,
+		`^a$|^b$`, `^(a)$|^(?:b)$`,
 	} {
 		assert.Regexp(t, pattern, gjson.Parse(generateForPattern(f, pattern, 100, 40)).Str)
 	}
@@ -40,7 +40,7 @@ func TestLlamaCppGetsAPatternForOneHundredWords(t *testing.T) {
 	config, _ := startLlamaServer(t)
 	f := startFixture(t, config, 2, time.Second)
 	for _, pattern := range []string{
-		`^([a-z]{1,30} ?){1,100}$`, `^([a-z0-9-]{1,63}\.?){1,127}$`, `^A: (?:\w{1,30},?){0,100}[.]?$`,
+		`^([a-z]{1,30} ?){1,100}$`, `^([a-z0-9-]{1,63}\.?){1,127}$`, `^A: (?:[0-9A-Z_a-z]{1,30},?){0,100}[.]?$`,
 	} {
 		output := strings.TrimPrefix(generateForPattern(f, pattern, -100, 400), `"`)
 		assert.Regexp(t, regexp.MustCompile(`\{[01],\d+\}`).ReplaceAllString(pattern, "+"), output)
@@ -67,7 +67,7 @@ func TestWordListThatStaysAmbiguousIsRefused(t *testing.T) {
 		`^(([a-z]{1,30} |[a-z]{1}){0,99}[a-z]{1,30} ?)$`,
 	} {
 		checker := schemaChecker{isLlamaCpp: true}
-		require.ErrorIs(t, checker.checkPattern(rewritePattern(pattern, true)), errAmbiguousPattern, pattern)
+		require.ErrorIs(t, checker.checkPattern(rewritePattern(pattern)), errAmbiguousPattern, pattern)
 	}
 }
 
@@ -124,20 +124,9 @@ func TestRewrittenSchemaAllowsTheExpectedOutput(t *testing.T) {
 	config, _ := startLlamaServer(t)
 	f := startFixture(t, config, 2, time.Second)
 	for _, test := range []struct{ keywords, preferredCharacters, expected string }{
-		{`"pattern":"^[\\s\\S]{2}$"`, `n\`, `"nn"`},
-		{`"pattern":"^\\W\\s[\\d\\s]$"`, `n\`, `"\n\n\n"`},
-		{`"pattern":"^\\S\\D[\\s\\S][\\W_]$"`, `\`, `"\\\\\\\\"`},
-		{`"pattern":"^[a-z: ]{1,72}: [\\s\\S]{1,1500}$"`, `"\ :`, `"` + strings.Repeat(" ", 72) + `: \""`},
-		{`"pattern":"^[\\+-\\d]{2}$"`, `/4`, `"44"`},
-		{`"pattern":"^(^a$|^b$)$"`, `^b`, `"b"`},
-		{`"pattern":"^[a-z]{1,2000}$"`, `"a`, `"a"`},
+		{`"type":"string","minLength":1,"maxLength":4294967295`, `"a`, `"a"`},
 		{`"type":"string","minLength":1,"maxLength":2000`, `"a`, `"a"`},
 		{`"items":{"const":1},"minItems":1,"maxItems":2001`, `]`, `[1]`},
-		{`"type":"integer","minimum":1000`, `}01`, `1000`},
-		{`"type":"integer","exclusiveMinimum":2004 `, `}02345`, `20000`},
-		{`"type":"integer","minimum":90`, `}1`, `111`},
-		{`"type":"integer","maximum":-5`, `}01`, `-10`},
-		{`"type":"integer","maximum":-1000`, `}01`, `-1000`},
 		{`"type":"integer","maximum":1001,"minimum":1000`, `}91`, `1001`},
 	} {
 		schema := `{"properties":{"a":{` + test.keywords + `}},"required":["a"]}`
@@ -146,11 +135,20 @@ func TestRewrittenSchemaAllowsTheExpectedOutput(t *testing.T) {
 	}
 }
 
-func TestJSONEscapesMakeNoPatternTooAmbiguous(t *testing.T) {
+func TestSchemaWithoutAnEquivalentFormIsUnchanged(t *testing.T) {
+	schemas := []string{`{"type":"integer","minimum":1000}`, `{"type":"integer","maximum":-5}`}
 	for _, pattern := range []string{
-		`^.{1,72}: [\s\S]{1,1500}$`, `^(\S+\s*){1,200}$`, `^(\S{1,30}\s?){1,100}$`, `^(\w{1,30}\s?){1,100}$`,
+		`^[\w\s]+$`, `^v\d+?$`, `^(?i)[a-z\d]+$`, `^(?i)[a-z\-]+$`, `^(?i)café?$`, `^\w+\\\w+$`, `^[\S\n ]+$`,
+		`^[^\s@]+@[^\s@]+$`, `^([a-z]*(,|$))+$`, `^([0-9]{1,3}(\.|$)){4}$`, `^((^|,)a)+$`, `^(a$|^b){2}$`,
+		`^(.*\n?){1,2000}$`,
 	} {
-		checker := schemaChecker{isLlamaCpp: true}
-		assert.NoError(t, checker.checkPattern(rewritePattern(pattern, true)), pattern)
+		schemas = append(schemas, fmt.Sprintf(`{"pattern":%q}`, pattern))
+	}
+	for _, schema := range schemas {
+		for _, isLlamaCpp := range []bool{false, true} {
+			fields := jsonObject{{"json_schema", schema}}
+			fields.rewritePatterns("json_schema", isLlamaCpp)
+			assert.Equal(t, schema, fields.getField("json_schema"))
+		}
 	}
 }

@@ -212,7 +212,7 @@ type patternGroup struct {
 }
 
 func newPatternGroup(alternatives patternTerm) patternGroup {
-	empty := patternTerm{matchesEmptyText: true}
+	empty := newEmptyTerm()
 	return patternGroup{alternatives: alternatives, prefix: empty, last: empty}
 }
 
@@ -255,19 +255,11 @@ func (s *schemaChecker) checkPattern(pattern string) error {
 	return nil
 }
 
-// scanRewrittenGroup returns the term and the length of a leading group that rewritePattern produces, or a length of 0.
-func scanRewrittenGroup(pattern string) (term patternTerm, length int) {
-	if term, length = scanEscapedClass(pattern); length > 0 {
-		return term, length
-	}
-	return scanGreedyWordList(pattern)
-}
-
 func scanPattern(pattern string) error {
 	groups := []patternGroup{newPatternGroup(patternTerm{})}
 	for previousToken := ""; len(pattern) > 0; {
 		group := &groups[len(groups)-1]
-		if term, length := scanRewrittenGroup(pattern); length > 0 {
+		if term, length := scanGreedyWordList(pattern); length > 0 {
 			group.addTerm(term)
 			previousToken, pattern = ")", pattern[length:]
 			continue
@@ -301,7 +293,7 @@ func scanPattern(pattern string) error {
 				group.prefix, group.last = group.literalPrefix, group.literal
 			}
 			isUnbounded := token == "*" || token == "+" || strings.HasSuffix(strings.TrimRight(token, " }"), ",")
-			if !group.hasTerm || isUnbounded && group.last.matchesEmptyText {
+			if !group.hasTerm || isUnbounded && group.last.matchesEmptyText() {
 				return fmt.Errorf("its %.20q repeats nothing, or a term that can be empty", token)
 			}
 			counts, isValid := parseRepetition(token)
@@ -321,7 +313,8 @@ func scanPattern(pattern string) error {
 	for ; len(groups) > 1; groups = groups[:len(groups)-1] {
 		groups[len(groups)-2].addTerm(groups[len(groups)-1].buildTerm())
 	}
-	if groups[0].buildTerm().ambiguousCount > maxAmbiguousTransitions {
+	term := groups[0].buildTerm()
+	if term.ambiguousCount > maxAmbiguousTransitions || term.emptyPaths.maxCount > maxEmptyPaths {
 		return errAmbiguousPattern
 	}
 	return nil
