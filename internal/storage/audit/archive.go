@@ -87,7 +87,7 @@ func archiveClusterID(dataDirectory, archiveDirectory string) error {
 	if err != nil {
 		return err
 	}
-	return atomicfile.Write(path, data, 0o600)
+	return atomicfile.WriteWithDirectoryOwner(path, data, 0o600)
 }
 
 // Archive copies and verifies the sealed segments of a guard's data directory that
@@ -165,7 +165,7 @@ func archiveControlTail(ctx context.Context, dataDirectory, archiveDirectory str
 	if err != nil {
 		return err
 	}
-	return atomicfile.Write(
+	return atomicfile.WriteWithDirectoryOwner(
 		filepath.Join(archiveDirectory, controlTailName),
 		EntryRange{tail.FirstIndex, tail.LastIndex, entries}.Encode(),
 		0o600,

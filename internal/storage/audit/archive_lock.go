@@ -27,7 +27,7 @@ func lockArchive(ctx context.Context, archiveDirectory string) (io.Closer, error
 	if err := createDurableDirectory(filepath.Clean(archiveDirectory)); err != nil {
 		return nil, err
 	}
-	file, err := os.OpenFile(filepath.Join(archiveDirectory, archiveLockName), os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := openLockFile(archiveDirectory)
 	if err != nil {
 		return nil, err
 	}
@@ -40,6 +40,21 @@ func lockArchive(ctx context.Context, archiveDirectory string) (io.Closer, error
 			return nil, errors.Join(fmt.Errorf("locking %s: %w", file.Name(), err), ctx.Err(), file.Close())
 		}
 	}
+}
+
+// openLockFile applies atomicfile.InheritOwner only to a file that it creates: an existing one can be a link.
+func openLockFile(archiveDirectory string) (*os.File, error) {
+	path := filepath.Join(archiveDirectory, archiveLockName)
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	if errors.Is(err, fs.ErrExist) {
+		return os.OpenFile(path, os.O_RDWR, 0)
+	} else if err != nil {
+		return nil, err
+	}
+	if err := atomicfile.InheritOwner(file.Fd(), archiveDirectory); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
+	}
+	return file, nil
 }
 
 // createDurableDirectory creates path and its missing parents, so that they survive a power loss.

@@ -14,33 +14,61 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/audit/audittest"
 )
 
-func TestPruneByRootKeepsTheOwnerOfTheDataDirectory(t *testing.T) {
+const ownerID = 65534
+
+func writeDataDirectoryAsRoot(t *testing.T) string {
+	t.Helper()
 	if os.Geteuid() != 0 {
 		t.Skip("needs root")
 	}
-	const ownerID = 65534
-	history, data, archive := audittest.NewHistory(2, 4, 1, 10), t.TempDir(), t.TempDir()
+	history, data := audittest.NewHistory(2, 4, 1, 10), t.TempDir()
 	history.AppendLoad(t, audittest.Load{
 		Duration: 4 * time.Second, EntryInterval: 20 * time.Millisecond, RequestsPerEntry: 2, Gateways: 1,
 		GenerationEntries: 1000,
 	})
 	history.Write(t, data, 8<<10)
-	_, err := Archive(t.Context(), data, archive)
-	require.NoError(t, err)
-	if err := os.Chown(data, ownerID, ownerID); err != nil {
+	return data
+}
+
+func setTreeOwner(t *testing.T, directory string) {
+	t.Helper()
+	if err := os.Chown(directory, ownerID, ownerID); err != nil {
 		t.Skipf("needs CAP_CHOWN and user %d: %v", ownerID, err)
 	}
-	require.NoError(t, filepath.Walk(data, func(path string, _ fs.FileInfo, _ error) error {
+	require.NoError(t, filepath.Walk(directory, func(path string, _ fs.FileInfo, _ error) error {
 		return os.Chown(path, ownerID, ownerID)
 	}))
+}
+
+func assertTreeOwner(t *testing.T, directory string) {
+	t.Helper()
+	require.NoError(t, filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
+		require.NoError(t, err)
+		assert.EqualValues(t, ownerID, info.Sys().(*syscall.Stat_t).Uid, path)
+		return nil
+	}))
+}
+
+func TestPruneByRootKeepsTheOwnerOfTheDataDirectory(t *testing.T) {
+	data, archive := writeDataDirectoryAsRoot(t), t.TempDir()
+	_, err := Archive(t.Context(), data, archive)
+	require.NoError(t, err)
+	setTreeOwner(t, data)
 
 	removedCount, err := Prune(t.Context(), data, archive)
 	require.NoError(t, err)
 	require.Positive(t, removedCount)
 	require.FileExists(t, filepath.Join(data, "shard-0", prunedTicketsName))
-	require.NoError(t, filepath.Walk(data, func(path string, info fs.FileInfo, err error) error {
-		require.NoError(t, err)
-		assert.EqualValues(t, ownerID, info.Sys().(*syscall.Stat_t).Uid, path)
-		return nil
-	}))
+	assertTreeOwner(t, data)
+}
+
+func TestArchiveByRootKeepsTheOwnerOfTheArchive(t *testing.T) {
+	data, archive := writeDataDirectoryAsRoot(t), t.TempDir()
+	setTreeOwner(t, archive)
+
+	copiedCount, err := Archive(t.Context(), data, archive)
+	require.NoError(t, err)
+	require.Positive(t, copiedCount)
+	require.FileExists(t, filepath.Join(archive, controlTailName))
+	assertTreeOwner(t, archive)
 }

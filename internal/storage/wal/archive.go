@@ -265,7 +265,7 @@ func (d directory) findCheckpoint(index uint64) (Checkpoint, error) {
 
 func openArchive(sourceDirectory, archiveDirectory string) (source, archive directory, err error) {
 	source = directory{fileSystem: vfs.Default, path: sourceDirectory}
-	archive = directory{fileSystem: vfs.Default, path: archiveDirectory}
+	archive = directory{fileSystem: vfs.Default, path: archiveDirectory, inheritsOwner: true}
 	sourceInfo, err := os.Stat(source.getPath(sealedDirectory))
 	if err != nil {
 		return source, archive, fmt.Errorf("%s is not a replication directory: %w", sourceDirectory, err)

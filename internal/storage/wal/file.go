@@ -10,9 +10,11 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -149,7 +151,7 @@ type directory struct {
 	fileSystem vfs.FS
 	path       string
 	faults     *Faults
-	// inheritsOwner applies atomicfile.InheritOwner to new files.
+	// inheritsOwner applies atomicfile.InheritOwner to new files and subdirectories. It requires vfs.Default.
 	inheritsOwner bool
 }
 
@@ -225,7 +227,21 @@ func (d directory) createDirectory(name string) error {
 	if err := d.fileSystem.MkdirAll(d.getPath(name), 0o700); err != nil {
 		return err
 	}
+	if d.inheritsOwner {
+		if err := inheritParentOwner(d.getPath(name)); err != nil {
+			return fmt.Errorf("create %s: %w", d.getPath(name), err)
+		}
+	}
 	return d.syncDirectory(parent)
+}
+
+// inheritParentOwner durably applies atomicfile.InheritOwner to the new directory at path.
+func inheritParentOwner(path string) error {
+	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_DIRECTORY|syscall.O_NOFOLLOW, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(atomicfile.InheritOwner(file.Fd(), filepath.Dir(path)), file.Sync(), file.Close())
 }
 
 func (d directory) renameFile(oldName, newName string) error {
