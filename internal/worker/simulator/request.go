@@ -13,7 +13,7 @@ import (
 // Limits of the simulated model. A request beyond them gets status 400.
 const (
 	maxOutputTokens    = 65536 // over all choices
-	maxChoices         = 128
+	maxChoices         = 128   // for each prompt
 	maxEmbeddingInputs = 2048
 	maxEmbeddingValues = 1 << 20 // over all inputs
 	defaultDimensions  = 16
@@ -35,6 +35,7 @@ func parseRequest(job *core.Job, body []byte) (parsed request, user string) {
 	var maxTokens, maxCompletionTokens int64
 	choices := int64(1)
 	inputs := int64(1)
+	promptCount := int64(1)
 	dimensions := int64(defaultDimensions)
 	// gjson.ParseBytes would copy the body.
 	gjson.Parse(unsafe.String(unsafe.SliceData(body), len(body))).ForEach(func(key, value gjson.Result) bool {
@@ -57,9 +58,10 @@ func parseRequest(job *core.Job, body []byte) (parsed request, user string) {
 		case "dimensions":
 			dimensions = value.Int()
 		case "input":
-			// An array of numbers is one tokenized input.
-			if value.IsArray() && value.Get("0").Type != gjson.Number {
-				inputs = value.Get("#").Int()
+			inputs = countInputs(value)
+		case "prompt":
+			if job.Endpoint == protocol.EndpointCompletions {
+				promptCount = max(countInputs(value), 1)
 			}
 		}
 		return true
@@ -76,8 +78,17 @@ func parseRequest(job *core.Job, body []byte) (parsed request, user string) {
 		tokens = maxTokens
 	}
 	parsed.choices = parsed.checkRange("n", choices, maxChoices)
+	parsed.choices *= parsed.checkRange("the count of prompts", promptCount, maxOutputTokens/parsed.choices)
 	parsed.outputTokens = parsed.checkRange("max_tokens", tokens, maxOutputTokens/parsed.choices)
 	return parsed, user
+}
+
+// countInputs counts the inputs in "input" or "prompt". An array of numbers is one tokenized input.
+func countInputs(value gjson.Result) int64 {
+	if value.IsArray() && value.Get("0").Type != gjson.Number {
+		return value.Get("#").Int()
+	}
+	return 1
 }
 
 // checkRange returns value if it is in [1, maximum]; otherwise it marks the request invalid and returns 1.

@@ -98,6 +98,28 @@ func TestUnaryResponses(t *testing.T) {
 	require.Equal(t, "max_tokens is 65537, expected 1 to 65536", gjson.GetBytes(invalid.Body, "error.message").Str)
 }
 
+func TestEveryPromptGetsItsChoices(t *testing.T) {
+	f := newFixture(exactConfig, 0)
+	for body, choiceCount := range map[string]int{
+		`{"prompt":"a"}`:                   1,
+		`{"prompt":[]}`:                    1,
+		`{"prompt":[1,2,3]}`:               1,
+		`{"prompt":"a","input":["a","b"]}`: 1,
+		`{"prompt":["a","b","c"]}`:         3,
+		`{"prompt":[[1,2],[3]],"n":2}`:     4,
+	} {
+		result := f.runRequest(protocol.EndpointCompletions, body)
+		require.EqualValues(t, choiceCount, gjson.GetBytes(result.Body, "choices.#").Int(), body)
+		require.EqualValues(t, choiceCount*referenceCompletionTokens, result.Outcome.CompletionTokens, body)
+	}
+	f.runRequest(protocol.EndpointCompletions, `{"prompt":["a","b","c"],"stream":true}`)
+	require.Equal(t, 3, strings.Count(f.Streams[f.lastID], `"finish_reason":"length"`))
+	chat := f.runRequest(protocol.EndpointChatCompletions, `{"prompt":["a","b"]}`)
+	require.EqualValues(t, 1, gjson.GetBytes(chat.Body, "choices.#").Int())
+	invalid := f.runRequest(protocol.EndpointCompletions, `{"prompt":["a","b"],"max_tokens":32769}`)
+	require.Equal(t, "max_tokens is 32769, expected 1 to 32768", gjson.GetBytes(invalid.Body, "error.message").Str)
+}
+
 func TestEmbeddingEncodingsAgree(t *testing.T) {
 	f := newFixture(exactConfig, 0)
 	floats := gjson.GetBytes(
