@@ -61,13 +61,14 @@ groups:
           summary: "{{ $labels.group }} lacks a gateway's counts, so missed floors may be hidden"
           runbook: docs/runbooks.md#floorguardcountsincomplete
       - alert: FloorguardNoLeader
+        # A replica with a current catalog counts itself as reachable, so the last line needs all to be down or partitioned.
         expr: >
           max by (group) (floorguard_is_leader) == 0 or max by (group) (floorguard_has_leader) == 0
-          or max by (group) (floorguard_reachable_replicas) == 0 unless on (group) floorguard_is_leader
+          or max by (group) (floorguard_reachable_replicas) == 0
         for: 10s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.group }} has no leader"
+          summary: "{{ $labels.group }} has no reachable leader"
           runbook: docs/runbooks.md#floorguardnoleader
       - alert: FloorguardReplicaImpaired
         expr: floorguard_has_leader == 0 or floorguard_replica_recovering == 1

@@ -112,7 +112,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, group: shard-0}
             exp_annotations:
-              summary: shard-0 has no leader
+              summary: shard-0 has no reachable leader
               runbook: docs/runbooks.md#floorguardnoleader
   - interval: 1m
     input_series:
@@ -216,15 +216,25 @@ tests:
       - {series: 'floorguard_reachable_replicas{group="shard-2",instance="a"}', values: 3x30}
       - {series: 'floorguard_reachable_replicas{group="shard-3",instance="a"}', values: 0x30}
       - {series: 'floorguard_is_leader{group="shard-3",instance="c"}', values: 1x30}
-    alert_rule_test:
+      # A replica with a current catalog counts itself.
+      - {series: 'floorguard_reachable_replicas{group="shard-3",instance="c"}', values: 1x30}
+    alert_rule_test: &unreachable_shard_alerts
       - {alertname: FloorguardNoLeader, eval_time: 9m}
       - alertname: FloorguardNoLeader
         eval_time: 30m
         exp_alerts:
           - exp_labels: {severity: critical, group: shard-1}
             exp_annotations:
-              summary: shard-1 has no leader
+              summary: shard-1 has no reachable leader
               runbook: docs/runbooks.md#floorguardnoleader
+  - name: a shard with a leader is partitioned from the other guards
+    interval: 1m
+    input_series:
+      - {series: 'floorguard_is_leader{group="shard-1",instance="b"}', values: 1x30}
+      - {series: 'floorguard_has_leader{group="shard-1",instance="b"}', values: 1x30}
+      - {series: 'floorguard_reachable_replicas{group="shard-1",instance="b"}', values: 3x9 stale}
+      - {series: 'floorguard_reachable_replicas{group="shard-1",instance="a"}', values: 3x9 0x20}
+    alert_rule_test: *unreachable_shard_alerts
   - name: the first sample after a long outage has all misses
     interval: 1m
     input_series:
