@@ -16,7 +16,7 @@
   All 12 requests complete through 7 s without the link to the worker, without the guards or with all guards paused, and through a gateway's pause of 1.9 s.
   The scripts of the first two regressions pass, and the drained worker exits in 0.9 s.
 - **Cost.** A keyless request of over 250 ms ends one round trip later if its link is quiet. The 8 clients of a gateway that is cut off from all nodes for 5 s get 502, unbilled,
-  as those of running jobs do: no node can tell that gateway from a dead one within the 3 s. The leader counts a withheld job's slots as used.
+  as those of running jobs do: no node can tell that gateway from a dead one within the 3 s. The leader also counted a withheld job's slots as used (`bug-withheld-jobs-kept-their-slots.md`).
 - **Open.** A gateway can die after its last frame and before its response. No protocol closes that: the bill must commit before the response is written.
   A `Ping` for every completion would remove only the 250 ms, which apply if no connection is closed, and would add a round trip to the shortest requests. It was not built.
 - **Test.** `TestKeylessJobThatCompletesAfterItsGatewayDiedIsNotBilled`, `TestKeylessJobOfASilentGatewayIsNotBilled`, `TestWithheldCompletionReachesAWaitingClient`.

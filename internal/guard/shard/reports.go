@@ -72,6 +72,10 @@ func (h *reportHandler) handleStopReply(reply *protocol.StopReply) {
 		h.assigner.finishTicket(open, reply.Outcome)
 	case protocol.JobRejected:
 		h.unassignTicket(open, true)
+	case protocol.JobWithheld: // The ticket keeps its assignment. Each later Finish of its job has no effect.
+		job, outcome := open.job, reply.Outcome
+		h.scheduler.call(func(scheduler Scheduler, now protocol.Time) { scheduler.Finish(now, job, &outcome) })
+		fallthrough
 	case protocol.JobRunning:
 		open.stop.unanswered = max(open.stop.unanswered-1, 0) // The next Stop takes the same route.
 	case protocol.JobExpired, protocol.JobWrongWorker: // Neither proves anything; the worker's lease decides.

@@ -214,6 +214,9 @@ const (
 	JobExpired
 	// JobWrongWorker says that this process does not host that incarnation, so this message started nothing.
 	JobWrongWorker
+	// JobWithheld is JobRunning for a job that has freed its slots, but whose outcome is undecided. Only a StopReply
+	// has it. Its Outcome measures the execution, and must not be logged or billed.
+	JobWithheld
 )
 
 // Result (worker to gateway) ends the replies to a Dispatch.
@@ -266,8 +269,8 @@ const (
 
 // Stop (guard to worker) fences an assignment: one that has not started, whether
 // queued or unknown, becomes rejected. The worker answers with a StopReply at
-// once and, after JobRunning, again when the job ends. The leader repeats a Stop
-// until the ticket moves on.
+// once and, after JobRunning or JobWithheld, again when that state changes. The leader
+// repeats a Stop until the ticket moves on.
 type Stop struct {
 	Shard       ShardID
 	Worker      WorkerID // for a relaying guard's lookup

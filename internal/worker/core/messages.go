@@ -204,7 +204,7 @@ func (h *Host) stopAssignment(
 		if !slices.Contains(job.stopWaiters, session) {
 			job.stopWaiters = append(slices.DeleteFunc(job.stopWaiters, (*Session).isClosed), session)
 		}
-		return protocol.JobRunning, protocol.Outcome{}
+		return job.getOpenState()
 	}
 	if entry.State == protocol.JobRejected {
 		return protocol.JobRejected, protocol.Outcome{NeverStarted: true}
@@ -230,7 +230,7 @@ func (j *Job) resolveStopReason(now protocol.Time, stop *protocol.Stop) protocol
 		return protocol.StopNone
 	case stop.Reason != protocol.StopOrphan:
 		return stop.Reason
-	case j.isKeyless && !j.hasResponsiveGateway(now):
+	case j.dependsOnItsGateway() && !j.hasResponsiveGateway(now):
 		return protocol.StopGatewayLost
 	default:
 		return protocol.StopNone

@@ -80,3 +80,18 @@ func TestCompletedOrphanIsBilledIfItsClientCanGetIt(t *testing.T) {
 		})
 	}
 }
+
+func TestOrphanContinuesAfterAKeyedDuplicate(t *testing.T) {
+	f := newFixture(core.NewDefaultLimits(), 1, 0)
+	f.sendDispatch(1, asKeylessStream)
+	f.Session.Close()
+	f.Replies = workertest.NewReplies()
+	f.sendDispatch(1, func(d *protocol.Dispatch) { d.Stream = true })
+	f.Session.Close()
+	f.Replies = workertest.NewReplies()
+	f.repeatStop(t, f.sendOrphanStop, 4*time.Second, nil)
+	require.Empty(t, f.cancelled)
+	f.completeJob(1)
+	require.Equal(t, protocol.CodeNone, f.resolveOrphan(t).Cause)
+	require.Equal(t, []uint64{1}, f.started)
+}

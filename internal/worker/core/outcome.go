@@ -211,14 +211,18 @@ func (h *Host) publishState(job *Job, state protocol.JobState, errorBody []byte,
 		result := protocol.Result{State: state, Outcome: job.outcome, RetryAfter: job.retryAfter, Body: errorBody}
 		hasPushedResponse = h.sendOutcome(target, result, finished) || hasPushedResponse
 	}
-	reply := protocol.StopReply{Shard: job.Shard, Ticket: job.Ticket, Assignment: job.Assignment.ID,
-		Incarnation: job.Worker.Incarnation, State: state, Outcome: job.outcome}
+	reply := job.newStopReply(state, job.outcome)
 	for _, session := range job.stopWaiters {
 		h.sendStopReply(session, reply)
 	}
 	if job.reportsOutcome && hasPushedResponse && h.GuardSession != nil {
 		h.sendStopReply(h.GuardSession, reply)
 	}
+}
+
+func (j *Job) newStopReply(state protocol.JobState, outcome protocol.Outcome) protocol.StopReply {
+	return protocol.StopReply{Shard: j.Shard, Ticket: j.Ticket, Assignment: j.Assignment.ID,
+		Incarnation: j.Worker.Incarnation, State: state, Outcome: outcome}
 }
 
 func (h *Host) sendResult(target attachment, result protocol.Result) {

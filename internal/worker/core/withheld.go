@@ -8,8 +8,8 @@ import (
 )
 
 // A completion is billed, and only its own gateway can deliver that of a keyless job. So if that gateway or its client
-// may be gone, the completion is withheld: the job frees its slots, but counts as running in every message. No peer has
-// seen an outcome, so a Stop can still fail the job, and a Dispatch can still complete it.
+// may be gone, the completion is withheld: the job frees its slots, also at the leader, but stays open. No peer has
+// a final outcome, so a Stop can still fail the job, and a Dispatch can still complete it.
 
 // maxUnconfirmedSilence is the age of a gateway's last frame up to which it counts as alive without a Ping.
 // A shorter job therefore never waits for one.
@@ -21,9 +21,12 @@ type withheldCompletion struct {
 	completedAt protocol.Time
 }
 
+// dependsOnItsGateway reports whether no client is known to have a key with which to retry the job.
+func (j *Job) dependsOnItsGateway() bool { return j.isKeyless && !j.hasKeyedDuplicate }
+
 // needsClientConfirmation reports whether the job's completion must be withheld.
 func (j *Job) needsClientConfirmation(now protocol.Time) bool {
-	if !j.isKeyless || j.hasKeyedDuplicate || j.departureReason == protocol.StopCancelBilled {
+	if !j.dependsOnItsGateway() || j.departureReason == protocol.StopCancelBilled {
 		return false
 	}
 	return j.departureReason != protocol.StopNone || !slices.ContainsFunc(j.attachments, func(target attachment) bool {
@@ -43,6 +46,19 @@ func (h *Host) withholdCompletion(now protocol.Time, job *Job, body []byte) {
 	for _, target := range job.attachments {
 		target.session.requestConfirmation(target.handle)
 	}
+	for _, session := range job.stopWaiters {
+		h.sendStopReply(session, job.newStopReply(job.getOpenState()))
+	}
+}
+
+// getOpenState returns the answer to a Stop for a started job that has no final outcome.
+func (j *Job) getOpenState() (protocol.JobState, protocol.Outcome) {
+	if j.withheld == nil {
+		return protocol.JobRunning, protocol.Outcome{}
+	}
+	outcome := j.outcome
+	outcome.Execution = j.withheld.completedAt.Sub(j.start)
+	return protocol.JobWithheld, outcome
 }
 
 func (h *Host) setJobDeadline(job *Job, deadline protocol.Time) {

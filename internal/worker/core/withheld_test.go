@@ -82,6 +82,20 @@ func TestWithheldCompletionReachesAWaitingClient(t *testing.T) {
 	}
 }
 
+func TestWithheldJobReportsItsFreeSlots(t *testing.T) {
+	f := newFixture(core.NewDefaultLimits(), 1, 0)
+	f.sendDispatch(1, withoutKey)
+	f.advanceTime(time.Second)
+	require.Equal(t, protocol.JobRunning, f.sendStop(1, protocol.StopOrphan))
+	f.host.Complete(f.now, f.jobs[1], core.Completion{})
+	require.NotEmpty(t, f.StopReplies)
+	require.Equal(t, protocol.StopReply{Incarnation: 1, Ticket: 1, Assignment: 1, State: protocol.JobWithheld,
+		Outcome: protocol.Outcome{Execution: time.Second}}, f.StopReplies[len(f.StopReplies)-1])
+	require.Equal(t, protocol.JobWithheld, f.sendStop(1, protocol.StopOrphan))
+	require.Empty(t, f.Results)
+	require.False(t, f.resolveOrphan(t).Billed)
+}
+
 func TestAbortJobsEndsAWithheldJob(t *testing.T) {
 	f := newWithheldFixture(t)
 	f.host.AbortJobs(f.now, f.worker, protocol.CodeWorkerLost)
