@@ -28,6 +28,8 @@ type controlHistory struct {
 	// planChanges are the changes that replace the plans.
 	planChanges []controlChange
 	workerNames map[protocol.WorkerID]string // lost workers included
+	// registrationTimes has the time of the first change with each ID of workerNames.
+	registrationTimes map[protocol.WorkerID]protocol.Time
 	// firstTime and lastTime are the lowest non-zero and the highest time of its entries.
 	firstTime, lastTime protocol.Time
 	// followingGap is the lost range after segments, or nil.
@@ -37,7 +39,11 @@ type controlHistory struct {
 }
 
 func newControlHistory() *controlHistory {
-	return &controlHistory{catalog: &catalog.Catalog{}, workerNames: map[protocol.WorkerID]string{}}
+	return &controlHistory{
+		catalog:           &catalog.Catalog{},
+		workerNames:       map[protocol.WorkerID]string{},
+		registrationTimes: map[protocol.WorkerID]protocol.Time{},
+	}
 }
 
 func (h *controlHistory) getLastIndex() uint64 {
@@ -77,6 +83,9 @@ func (h *controlHistory) extend(ctx context.Context, segments []Segment) error {
 			}
 			for _, worker := range change.Workers {
 				h.workerNames[worker.ID] = worker.Name
+				if _, found := h.registrationTimes[worker.ID]; !found {
+					h.registrationTimes[worker.ID] = change.Time
+				}
 			}
 		}
 	}

@@ -40,6 +40,7 @@ func (l *Log) bridgeControlGap(ctx context.Context, query Query) (*Log, error) {
 	history.catalog, history.snapshotIndex = snapshot, snapshotIndex
 	history.changes, history.planChanges = slices.Clip(history.changes), slices.Clip(history.planChanges)
 	history.workerNames = maps.Clone(history.workerNames)
+	history.registrationTimes = maps.Clone(history.registrationTimes)
 	bridged := &Log{Progress: l.Progress, sources: l.sources, control: &history}
 	return bridged, bridged.listGroups(ctx, func() ([]Segment, error) {
 		return directories.ListSegmentsAfterGaps(ctx, protocol.ControlGroup)

@@ -164,7 +164,7 @@ func (w *lineWriter) writeDecision(e *event) {
 		separator := ""
 		for _, worker := range detail.proposal.Workers {
 			if worker != 0 {
-				w.buffer = appendString(append(w.buffer, separator...), w.getWorkerName(worker))
+				w.buffer = appendString(append(w.buffer, separator...), w.getProposedWorkerName(worker, w.entry.header.Time))
 				separator = ","
 			}
 		}
@@ -223,6 +223,14 @@ func (w *lineWriter) writeRare(rare *rareRecord) error {
 		w.buffer = append(w.buffer, value...)
 	}
 	return nil
+}
+
+// getProposedWorkerName treats an ID that was registered after decisionTime as unknown, since the learner invented it.
+func (w *lineWriter) getProposedWorkerName(id protocol.WorkerID, decisionTime protocol.Time) string {
+	if w.history.registrationTimes[id] > decisionTime {
+		return formatUnknownName(uint32(id))
+	}
+	return w.getWorkerName(id)
 }
 
 func (w *lineWriter) getWorkerName(id protocol.WorkerID) string {

@@ -96,6 +96,26 @@ func newCompletion(id protocol.DecisionID) *record.Outcome {
 	}
 }
 
+func TestProposalNamesNoWorkerThatRegisteredLater(t *testing.T) {
+	history := audittest.NewHistory(1, 1, 2, 10)
+	worker := catalog.Worker{ID: 3, ModelID: 1, Registration: protocol.Registration{Name: "added"}}
+	history.AppendChange(&catalog.Change{Time: getTime(2), Workers: []catalog.Worker{worker}})
+	worker.Drained = true
+	history.AppendChange(&catalog.Change{Time: getTime(3), Workers: []catalog.Worker{worker}})
+	for index, requestID := range []string{"before", "after"} {
+		now := getTime(float64(index + 1))
+		decision := newDecision(protocol.DecisionID(index+1), 1, protocol.Assured, requestID, now)
+		decision.Proposal = protocol.Proposal{Present: true, Workers: [3]protocol.WorkerID{2, 3}}
+		history.Shards[0].AppendEntry(now, gatewayRecord, decision)
+	}
+	log := openHistory(t, history)
+	for requestID, expected := range map[string]string{"before": `["worker-2","#3"]`, "after": `["worker-2","added"]`} {
+		lines := exportLines(t, log, audit.Query{RequestID: requestID})
+		require.Len(t, lines, 1)
+		require.JSONEq(t, expected, gjson.Get(lines[0], "proposal.workers").Raw)
+	}
+}
+
 func TestExportExplainsOneRequest(t *testing.T) {
 	history, requestID := audittest.NewHistory(1, 2, 2, 10), "a\"\n\\é"
 	decision := newDecision(1, 1, protocol.Assured, requestID, getTime(0.099))
