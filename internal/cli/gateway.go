@@ -122,6 +122,9 @@ func newGatewayCommand() *cobra.Command {
 		config.Ops = environment.Ops
 		config.Name, config.EnableFaultInjection = environment.Name, environment.EnableFaultInjection
 		config.DiscoveredGuards = getDiscoveredGuards()
+		if config.Unreported, err = getUnreportedCounts(); err != nil {
+			return err
+		}
 		return gateway.Run(ctx, config)
 	})
 	return command

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/gateway/lifecycle"
 	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/net/transport"
 )
@@ -12,8 +13,25 @@ import (
 // shutdownReportTimeout is how long a stopping gateway waits for the commit of its restore report.
 const shutdownReportTimeout = 2 * time.Second
 
+// UnreportedCounts tells a gateway's next run which windows reports must mark as incomplete. A shard's log does not
+// show them if it has no record of this run.
+type UnreportedCounts struct {
+	Windows lifecycle.UnreportedWindows
+	// FirstUncountedTime is the local wall time from which refusals have no window, or zero.
+	FirstUncountedTime time.Time
+}
+
+// EpochEndError wraps a *transport.NewEpochError, and adds the next run's Config.Unreported.
+type EpochEndError struct {
+	newEpoch   transport.NewEpochError
+	Unreported UnreportedCounts
+}
+
+func (e *EpochEndError) Error() string { return e.newEpoch.Error() }
+func (e *EpochEndError) Unwrap() error { return &e.newEpoch }
+
 // leaveEpoch answers the open requests with guard_unavailable and stops serving. Unlike stop, it sends no
-// final counts, which no guard would accept. It returns a *transport.NewEpochError.
+// final counts, which no guard would accept. It returns an *EpochEndError.
 func (g *gateway) leaveEpoch(ctx context.Context) error {
 	g.reportRestore(ctx)
 	g.stopAccepting()
@@ -22,7 +40,13 @@ func (g *gateway) leaveEpoch(ctx context.Context) error {
 	g.unlock()
 	g.waitUntil(finalCountsTimeout, func() bool { return g.server.GetConnectionCount() == 0 })
 	g.server.Close()
-	return &transport.NewEpochError{DiscoveredGuards: discovered}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	unreported := UnreportedCounts{Windows: g.machine.GetUnreportedWindows()}
+	if first, found := g.machine.GetFirstUncountedTime(); found {
+		unreported.FirstUncountedTime = time.Now().Add(first - g.readMonotonic())
+	}
+	return &EpochEndError{transport.NewEpochError{DiscoveredGuards: discovered}, unreported}
 }
 
 // reportRestore gives the control leader the revocations that this gateway has seen, which a restore may have

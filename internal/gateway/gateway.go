@@ -66,6 +66,8 @@ type Config struct {
 	Credentials      *pki.Credentials
 	Logger           *slog.Logger
 	Ops              *ops.Server
+	// Unreported is EpochEndError.Unreported of the previous run, if any.
+	Unreported UnreportedCounts
 
 	// TLSCertificateFile and TLSKeyFile enable TLS for tenants. They reload without a restart.
 	TLSCertificateFile, TLSKeyFile string
@@ -322,9 +324,15 @@ func newGateway(peers context.Context, config Config) (*gateway, error) {
 			MaxPredialedWorkers: maxPredialedWorkers,
 			Name:                config.Name,
 			Memory:              memory,
+			Unreported:          config.Unreported.Windows,
 		},
 		g,
 	)
+	if first := config.Unreported.FirstUncountedTime; !first.IsZero() {
+		now := g.readMonotonic()
+		g.machine.RecordUncounted(min(first.Sub(g.start), now))
+		g.machine.RecordUncounted(now)
+	}
 	g.view.Store(&view{catalog: g.machine.GetCatalog()})
 	g.metrics = registerMetrics(g)
 	return g, nil

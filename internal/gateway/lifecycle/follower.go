@@ -104,6 +104,7 @@ func (g *GuardClient) HandleCatalog(now time.Duration, guard *Guard, change *cat
 		for shard := len(g.sessions); shard < len(g.catalog.Shards); shard++ {
 			g.sessions = append(g.sessions, newSession(protocol.ShardID(shard)))
 			g.sessions[shard].counter.uncounted = g.uncountedAfterCatalog
+			g.sessions[shard].counter.uncounted.Extend(g.config.Unreported.ByShard[protocol.ShardID(shard)])
 			g.routes.leaders = append(g.routes.leaders, protocol.Leader{})
 		}
 		g.pingAllGuards() // for the new shards' leaders

@@ -46,6 +46,8 @@ type Config struct {
 	// Name and Memory are only reported to the guards.
 	Name   string
 	Memory protocol.InFloorMemory
+	// Unreported is GetUnreportedWindows of the run in the previous epoch, if any.
+	Unreported UnreportedWindows
 }
 
 // Output receives a Machine's effects, during the call that causes them. It must
@@ -136,6 +138,7 @@ func New(config Config, output Output) *Machine {
 		targetDelay: maxTargetDelay,
 		shedHints:   map[poolKey]shedHint{},
 	}
+	m.uncountedAfterCatalog = config.Unreported.AllShards
 	m.Guards = GuardClient{
 		environment: &m.environment,
 		machine:     m,
