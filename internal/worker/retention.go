@@ -41,7 +41,7 @@ func (a *agent) extendRetentionLocked(now protocol.Time) {
 		clock.latest = protocol.Availability{}
 	}
 	if clock.checkedAt != 0 && !clock.latest.HasAllShards {
-		a.host.ExtendRetention(now.Sub(clock.checkedAt), clock.latest.Shards...)
+		a.host.ExtendRetention(now.Sub(clock.checkedAt), clock.latest)
 		clock.outageTime += now.Sub(clock.checkedAt)
 	}
 	clock.checkedAt = now

@@ -39,3 +39,23 @@ func TestRetentionRunsOnlyForTheShardsThatAGatewayConfirms(t *testing.T) {
 	require.Equal(t, all[1:], listShardsAfterRetention(nil), "an answer is valid only for availabilityTimeout")
 	require.Empty(t, listShardsAfterRetention(complete))
 }
+
+func TestRetentionPausesOnlyForAnExcludedTenant(t *testing.T) {
+	a, now := loadAgent(t, t.TempDir(), "cluster", "w"), protocol.Time(time.Now().UnixMicro())
+	moved, other := newSavedResult("moved"), newSavedResult("other")
+	moved.Tenant, other.Tenant, other.Key.Ticket = 1, 2, 2
+	a.host.RestoreResult(&moved)
+	a.host.RestoreResult(&other)
+	listBodiesAfter := func(duration time.Duration, exclusions ...protocol.TenantShard) []string {
+		answer := &protocol.Availability{Shards: []protocol.ShardID{0}, Exclusions: exclusions}
+		for range duration / availabilityInterval {
+			a.runTimersLocked(now)
+			require.NoError(t, a.handleAvailabilityLocked(now, nil, codec.Append(nil, answer)))
+			now = now.Add(availabilityInterval)
+		}
+		return listResultBodies(a.host.ListUnfetchedResults(now))
+	}
+	require.Equal(t, []string{"moved"}, listBodiesAfter(3*time.Minute, protocol.TenantShard{Tenant: moved.Tenant}))
+	require.Equal(t, []string{"moved"}, listBodiesAfter(50*time.Second))
+	require.Empty(t, listBodiesAfter(20*time.Second))
+}

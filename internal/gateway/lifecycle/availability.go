@@ -33,17 +33,22 @@ func (w *WorkerClient) answerAvailabilityRequest(now time.Duration, link *Link) 
 	if !w.isListenerClosed && w.isFresh() && !w.catalog.Restore.Suspension.APIKeys {
 		answer.Shards = w.listAvailableShards()
 		answer.HasAllShards = len(answer.Shards) == len(w.catalog.Shards)
+		answer.Exclusions = w.listExclusions()
 	}
 	w.output.SendToWorker(link, protocol.FrameAvailability, &answer)
 }
 
-// listAvailableShards also omits a shard that shares a tenant with a silent one, since a lookup passes all owners.
 func (w *WorkerClient) listAvailableShards() (shards []protocol.ShardID) {
 	for _, s := range w.sessions {
 		if s.isLive(w.uptime) {
 			shards = append(shards, s.shard)
 		}
 	}
+	return shards
+}
+
+// listExclusions returns the live owners of each tenant that also has a silent one, since a lookup passes all owners.
+func (w *WorkerClient) listExclusions() (exclusions []protocol.TenantShard) {
 	isSilent := func(owner catalog.Owner) bool {
 		return owner.State != catalog.OwnerExpired && !w.sessions[owner.Shard].isLive(w.uptime)
 	}
@@ -51,11 +56,14 @@ func (w *WorkerClient) listAvailableShards() (shards []protocol.ShardID) {
 		if !slices.ContainsFunc(ownership.Owners, isSilent) {
 			continue
 		}
+		firstIndex := len(exclusions)
 		for _, owner := range ownership.Owners {
-			shards = slices.DeleteFunc(shards, func(shard protocol.ShardID) bool {
-				return shard == owner.Shard && owner.State != catalog.OwnerExpired
-			})
+			exclusion := protocol.TenantShard{Tenant: ownership.Tenant, Shard: owner.Shard}
+			if owner.State != catalog.OwnerExpired && !isSilent(owner) &&
+				!slices.Contains(exclusions[firstIndex:], exclusion) {
+				exclusions = append(exclusions, exclusion)
+			}
 		}
 	}
-	return shards
+	return exclusions
 }

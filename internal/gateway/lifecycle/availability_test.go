@@ -9,7 +9,6 @@ import (
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 func (h *harness) requestAvailability(link *Link) (answer *protocol.Availability) {
@@ -24,13 +23,7 @@ func TestAvailabilityListsOnlyShardsFromWhichAClientCanFetch(t *testing.T) {
 		injectFault func(*harness)
 		expected    []protocol.ShardID
 	}{
-		"silent shard": {func(h *harness) { h.silentShards[1] = true }, []protocol.ShardID{0, 2}},
-		"silent owner of a moved tenant": {func(h *harness) {
-			owners := []catalog.Owner{{Shard: 1, State: catalog.OwnerSealed}, {Sequence: 1, Shard: 2}}
-			h.publish(catalog.Change{PlansVersion: 2, Plans: h.state.Plans,
-				Ownerships: catalog.Ownerships{{Tenant: lightTenant, Owners: owners}}})
-			h.silentShards[1] = true
-		}, []protocol.ShardID{0}},
+		"silent shard":    {func(h *harness) { h.silentShards[1] = true }, []protocol.ShardID{0, 2}},
 		"stale catalog":   {func(h *harness) { h.catalogFrozen = true }, nil},
 		"closed listener": {func(h *harness) { h.HandleListenerClose() }, nil},
 		"suspended keys": {func(h *harness) {
@@ -56,16 +49,21 @@ func TestDialRequestForAnUnlistedAddressIsIgnored(t *testing.T) {
 }
 
 func TestMovedTenantsSilentShardPausesNoOtherTenantsRetention(t *testing.T) {
-	const reason = "no tenant's results expire on the healthy shard"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		h := newHarness(t, 3, RouteAuto)
-		h.Workers.HandleDialRequest(h.time, &protocol.DialRequest{Address: "worker-a"})
-		link := h.connectWorker()
-		owners := []catalog.Owner{{Shard: 1, State: catalog.OwnerSealed}, {Sequence: 1, Shard: 2}}
-		h.publish(catalog.Change{PlansVersion: 2, Plans: h.state.Plans,
-			Ownerships: catalog.Ownerships{{Tenant: lightTenant, Owners: owners}}})
-		h.silentShards[1] = true
-		h.runFor(10 * time.Second)
-		require.Contains(t, h.requestAvailability(link).Shards, protocol.ShardID(2), reason)
-	})
+	h := newHarness(t, 3, RouteAuto)
+	h.Workers.HandleDialRequest(h.time, &protocol.DialRequest{Address: "worker-a"})
+	link := h.connectWorker()
+	owners := []catalog.Owner{
+		{Shard: 2, State: catalog.OwnerSealed},
+		{Sequence: 1, Shard: 1, State: catalog.OwnerSealed},
+		{Sequence: 2, Shard: 2},
+	}
+	h.publish(catalog.Change{PlansVersion: 2, Plans: h.state.Plans,
+		Ownerships: catalog.Ownerships{{Tenant: lightTenant, Owners: owners}}})
+	require.Empty(t, h.requestAvailability(link).Exclusions)
+	h.silentShards[1] = true
+	h.runFor(10 * time.Second)
+	require.Equal(t, &protocol.Availability{
+		Shards:     []protocol.ShardID{0, 2},
+		Exclusions: []protocol.TenantShard{{Tenant: lightTenant, Shard: 2}},
+	}, h.requestAvailability(link))
 }

@@ -162,12 +162,27 @@ func (s *StorageFull) Code(c *codec.Coder) {
 type Availability struct {
 	Shards       []ShardID
 	HasAllShards bool
+	// Exclusions are the results on Shards that no client could fetch. It has no duplicates.
+	Exclusions []TenantShard
 }
 
 // Code implements codec.Codable.
 func (a *Availability) Code(c *codec.Coder) {
 	codec.SliceFunc(c, &a.Shards, codec.Uint[ShardID])
 	codec.Flags(c, &a.HasAllShards)
+	codec.Slice(c, &a.Exclusions)
+}
+
+// TenantShard identifies the results of one tenant on one shard.
+type TenantShard struct {
+	Tenant TenantID
+	Shard  ShardID
+}
+
+// Code implements codec.Codable.
+func (t *TenantShard) Code(c *codec.Coder) {
+	codec.Uint(c, &t.Tenant)
+	codec.Uint(c, &t.Shard)
 }
 
 // DialRequest (worker to a guard, which passes it to one gateway) asks for a connection to the worker's Address.

@@ -375,11 +375,11 @@ func TestReaderOfTheLastBlockKeepsTheResultUntilItsAck(t *testing.T) {
 func TestExtendedRetentionEndsAfterItsRemainder(t *testing.T) {
 	limits := core.NewDefaultLimits()
 	f := newFixture(limits, 1, 0)
-	f.host.ExtendRetention(time.Hour) // It precedes the result.
+	f.host.ExtendRetention(time.Hour, protocol.Availability{}) // It precedes the result.
 	f.runJob(1, []byte("response"))
 	f.advanceTime(time.Minute)
 	for range 30 {
-		f.host.ExtendRetention(time.Minute)
+		f.host.ExtendRetention(time.Minute, protocol.Availability{})
 		f.advanceTime(time.Minute)
 	}
 	f.advanceTime(limits.ResultRetention - time.Minute - time.Second)

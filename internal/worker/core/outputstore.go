@@ -51,6 +51,8 @@ type outputStore struct {
 	// extension is the sum of the durations of Host.ExtendRetention, and exemptions has each shard's excluded part.
 	extension  time.Duration
 	exemptions map[protocol.ShardID]time.Duration
+	// exclusions has the part of a shard's exemption that does not apply to a tenant.
+	exclusions map[protocol.TenantShard]time.Duration
 	// cached holds the last result of find that came from the cache.
 	cached output
 }
@@ -63,6 +65,7 @@ func newOutputStore(limits Limits) outputStore {
 		cache:              resultcache.New(limits.ResultCacheBytes),
 		tenantBytes:        map[protocol.TenantID]int{},
 		exemptions:         map[protocol.ShardID]time.Duration{},
+		exclusions:         map[protocol.TenantShard]time.Duration{},
 		awaitedBytes:       map[protocol.TenantID]int{},
 	}
 }
@@ -234,16 +237,20 @@ func (s *outputStore) restartRetention(now protocol.Time, stored *output) {
 }
 
 // ExtendRetention keeps unfetched results for longer by duration, a time in which clients could fetch only those
-// of availableShards.
-func (h *Host) ExtendRetention(duration time.Duration, availableShards ...protocol.ShardID) {
+// that availability covers.
+func (h *Host) ExtendRetention(duration time.Duration, availability protocol.Availability) {
 	h.store.extension += duration
-	for _, shard := range availableShards {
+	for _, shard := range availability.Shards {
 		h.store.exemptions[shard] += duration
+	}
+	for _, exclusion := range availability.Exclusions {
+		h.store.exclusions[exclusion] += duration
 	}
 }
 
 func (s *outputStore) getExtension(stored *output) time.Duration {
-	return s.extension - s.exemptions[stored.key.Shard]
+	return s.extension - s.exemptions[stored.key.Shard] +
+		s.exclusions[protocol.TenantShard{Tenant: stored.Tenant, Shard: stored.key.Shard}]
 }
 
 func (s *outputStore) applyExtension(stored *output) {
