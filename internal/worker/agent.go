@@ -51,9 +51,7 @@ type agent struct {
 	gateways   map[*peer]struct{}
 	// leasesResumedAt is the time of the first Leases after a gap, and lastGatewayAt that of the last with HasGateway.
 	leasesResumedAt, lastGatewayAt time.Time
-	// shardsLiveSince begins the current series of Leases without a gap or a silent shard.
-	// The leaders have had commitTimeout of such a series for each completion before committedBefore.
-	shardsLiveSince, committedBefore protocol.Time
+	commits                        commitTracker
 	// guard is the connection that carries the heartbeats, or nil.
 	guard     *peer
 	retention retentionClock

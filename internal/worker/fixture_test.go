@@ -40,7 +40,7 @@ type fakeGuards struct {
 	isDrained      bool
 	answerCount    int
 	hasGateway     bool // Leases.HasGateway
-	hasSilentShard bool // Leases.HasSilentShard
+	hasSilentShard bool // Leases.SilentShards has shard 0
 }
 
 func newEndpoint(authority *pkitest.Authority, role pki.Role) *transport.Endpoint {
@@ -100,7 +100,10 @@ func (g *fakeGuards) serveConn(index int, conn *transport.Conn) {
 			if g.silent[index] {
 				return
 			}
-			leases := protocol.Leases{Process: heartbeats.Process, HasGateway: g.hasGateway, HasSilentShard: g.hasSilentShard}
+			leases := protocol.Leases{Process: heartbeats.Process, HasGateway: g.hasGateway}
+			if g.hasSilentShard {
+				leases.SilentShards = []protocol.ShardID{0}
+			}
 			for _, heartbeat := range heartbeats.Workers {
 				lease := protocol.Lease{Incarnation: heartbeat.Incarnation, State: protocol.LeaseUnknown, Health: heartbeat.Health}
 				if known, found := g.workers[heartbeat.Incarnation]; found || heartbeat.Register {

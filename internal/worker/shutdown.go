@@ -66,7 +66,7 @@ func (a *agent) saveAndWaitForCommits(ctx context.Context, isOverdue func() bool
 	start, isCommitPending := time.Now(), false
 	mayExit := func(now protocol.Time, host *core.Host) bool {
 		skipsWait := isOverdue() || a.isDrainedLocked(host)
-		isCommitPending = !skipsWait && host.HasUnconfirmedCompletion(a.committedBefore)
+		isCommitPending = !skipsWait && host.HasUnconfirmedCompletion(a.commits.getCommittedBefore)
 		return skipsWait || !isCommitPending && !host.HasActiveReader(now)
 	}
 	a.waitForGateways(ctx, func(now protocol.Time, host *core.Host) bool {
@@ -94,7 +94,8 @@ func (a *agent) waitForClients(ctx context.Context, isSaved bool, isOverdue func
 		if host.GetUnfetchedBytes() == 0 || isOverdue() && !host.HasUnfetchedResult() {
 			return true
 		}
-		hasResults = isSaved && a.isFullStopLocked(start) && !host.HasUnconfirmedCompletion(a.committedBefore) ||
+		hasResults = isSaved && a.isFullStopLocked(start) &&
+			!host.HasUnconfirmedCompletion(a.commits.getCommittedBefore) ||
 			a.retention.outageTime >= a.config.getOutageTimeout() && !host.HasActiveReader(now)
 		return hasResults
 	})
@@ -117,11 +118,7 @@ func (a *agent) recordLeasesLocked(hostTime protocol.Time, leases *protocol.Leas
 		a.lastGatewayAt = now
 	}
 	a.lastLeases = now
-	if hasGap || leases.HasSilentShard {
-		a.shardsLiveSince = hostTime
-	} else if hostTime.Sub(a.shardsLiveSince) >= commitTimeout {
-		a.committedBefore = hostTime.Add(-commitTimeout)
-	}
+	a.commits.recordLeases(hostTime, hasGap, leases.SilentShards)
 }
 
 // isFullStopLocked reports whether all gateways had stopped by waitStart, as they have in an upgrade. Gateways that

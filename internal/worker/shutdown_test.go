@@ -116,3 +116,30 @@ func TestWaitForClientsEndsAfterTheOutageTimeout(t *testing.T) {
 	require.True(t, <-ended)
 	require.GreaterOrEqual(t, a.retention.outageTime, a.config.ShutdownTimeout)
 }
+
+func TestSilentShardDelaysNoCommitOfAnotherShard(t *testing.T) {
+	var tracker commitTracker
+	now := protocol.Time(1)
+	recordLeasesFor := func(duration time.Duration, silentShards ...protocol.ShardID) {
+		for end := now.Add(duration); now < end; now = now.Add(protocol.HeartbeatInterval) {
+			tracker.recordLeases(now, false, silentShards)
+		}
+	}
+	beforeOutage := now
+	recordLeasesFor(2 * commitTimeout)
+	completedAt := now
+	recordLeasesFor(3*commitTimeout, 1)
+	require.Greater(t, tracker.getCommittedBefore(0), completedAt)
+	require.Greater(t, tracker.getCommittedBefore(1), beforeOutage)
+	recordLeasesFor(commitTimeout / 2)
+	require.Less(t, tracker.getCommittedBefore(1), completedAt)
+	recordLeasesFor(commitTimeout)
+	require.Greater(t, tracker.getCommittedBefore(1), completedAt)
+
+	completedAt, now = now, now.Add(time.Minute)
+	tracker.recordLeases(now, true, nil)
+	recordLeasesFor(commitTimeout / 2)
+	for shard := range protocol.ShardID(2) {
+		require.Less(t, tracker.getCommittedBefore(shard), completedAt, "a gap applies to every shard")
+	}
+}

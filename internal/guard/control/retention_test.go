@@ -108,8 +108,8 @@ func TestRetiredWorkerCountIsBounded(t *testing.T) {
 func TestLeasesShowASilentShard(t *testing.T) {
 	leader := control.NewLeader(newCluster(t, 2, 0).catalog)
 	for shard := range protocol.ShardID(2) {
-		require.True(t, leader.HandleHeartbeats(&protocol.Heartbeats{}).HasSilentShard)
+		require.Equal(t, []protocol.ShardID{0, 1}[shard:], leader.HandleHeartbeats(&protocol.Heartbeats{}).SilentShards)
 		leader.HandleShardReport(protocol.ShardReport{Shard: shard})
 	}
-	require.False(t, leader.HandleHeartbeats(&protocol.Heartbeats{}).HasSilentShard)
+	require.Empty(t, leader.HandleHeartbeats(&protocol.Heartbeats{}).SilentShards)
 }

@@ -95,10 +95,11 @@ func (l *Leader) HandleHeartbeats(heartbeats *protocol.Heartbeats) *protocol.Lea
 		Elapsed: l.catalog.Elapsed,
 		Workers: make([]protocol.Lease, len(heartbeats.Workers)),
 	}
-	leases.HasSilentShard = slices.ContainsFunc(l.catalog.Shards, func(shard catalog.Shard) bool {
-		report, found := l.reports[shard.ID]
-		return !found || l.catalog.Elapsed-report.receivedAt > reportTimeout
-	})
+	for _, shard := range l.catalog.Shards {
+		if report, found := l.reports[shard.ID]; !found || l.catalog.Elapsed-report.receivedAt > reportTimeout {
+			leases.SilentShards = append(leases.SilentShards, shard.ID)
+		}
+	}
 	for index := range heartbeats.Workers {
 		leases.Workers[index] = l.handleHeartbeat(&heartbeats.Workers[index], cmp.Or(heartbeats.SentAt, l.catalog.Elapsed))
 	}

@@ -272,8 +272,8 @@ type Leases struct {
 	Workers []Lease
 	// HasGateway says that a gateway is connected to the leader's process, or to the guard that relays this answer.
 	HasGateway bool
-	// HasSilentShard says that a shard's leader has not reported lately, so that it may be unable to commit.
-	HasSilentShard bool
+	// SilentShards are the shards whose leaders have not reported lately, so that they may be unable to commit.
+	SilentShards []ShardID
 }
 
 // Code implements codec.Codable.
@@ -281,7 +281,8 @@ func (l *Leases) Code(c *codec.Coder) {
 	codec.Fixed64(c, &l.Process)
 	codec.Duration(c, &l.Elapsed)
 	codec.Slice(c, &l.Workers)
-	codec.Flags(c, &l.HasGateway, &l.HasSilentShard)
+	codec.Flags(c, &l.HasGateway)
+	codec.SliceFunc(c, &l.SilentShards, codec.Uint[ShardID])
 }
 
 // Lease is the answer for one worker.

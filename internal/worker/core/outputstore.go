@@ -386,10 +386,11 @@ func (h *Host) HasUnfetchedResult() bool {
 	return false
 }
 
-// HasUnconfirmedCompletion reports whether a job completed after start, and no gateway has confirmed its commit.
-func (h *Host) HasUnconfirmedCompletion(start protocol.Time) bool {
+// HasUnconfirmedCompletion reports whether a job completed after getStart of its shard, and no gateway has confirmed
+// its commit.
+func (h *Host) HasUnconfirmedCompletion(getStart func(protocol.ShardID) protocol.Time) bool {
 	for _, stored := range h.store.outputs {
-		if stored.isUnfetched() && stored.uncommittedSince > start {
+		if stored.isUnfetched() && stored.uncommittedSince > getStart(stored.key.Shard) {
 			return true
 		}
 	}
