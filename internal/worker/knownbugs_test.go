@@ -17,12 +17,3 @@ func TestLegacyResultsSurviveTheStartOfAnotherClustersWorker(t *testing.T) {
 		require.True(t, loadAgent(t, directory, "cluster", "owner").host.HasUnfetchedResult(), reason)
 	})
 }
-
-func TestLegacyResultsUseNoStorageOfAnotherWorker(t *testing.T) {
-	const reason = "another worker's results count as unfetched"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		directory := filepath.Dir(writeLegacyResultFile(t, newSavedResult("old")))
-		loadAgent(t, directory, "cluster", "owner")
-		require.Zero(t, loadAgent(t, directory, "cluster", "other").host.GetUnfetchedBytes(), reason)
-	})
-}

@@ -165,6 +165,9 @@ func (a *agent) loadResults() error {
 	if err != nil {
 		return err
 	}
+	for index := range legacy {
+		legacy[index].IsLegacy = true
+	}
 	unfetched = append(legacy, unfetched...)
 	fetched, err := a.readResultFile(a.files.fetched)
 	if err != nil {

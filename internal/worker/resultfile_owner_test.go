@@ -71,10 +71,10 @@ func TestSavedResultsAreLoadedOnlyByTheSameClusterAndName(t *testing.T) {
 	require.Empty(t, entries)
 }
 
-func writeLegacyResultFile(t *testing.T, result core.UnfetchedResult) (path string) {
+func writeLegacyResultFile(t *testing.T, results ...core.UnfetchedResult) (path string) {
 	file, err := os.Create(filepath.Join(t.TempDir(), "unfetched-results"))
 	require.NoError(t, err)
-	require.NoError(t, writeResults(file, []core.UnfetchedResult{result}))
+	require.NoError(t, writeResults(file, results))
 	require.NoError(t, file.Close())
 	return file.Name()
 }
@@ -104,4 +104,35 @@ func TestLegacyResultFileIsRemovedAfterItsRetention(t *testing.T) {
 	require.NoError(t, os.Chtimes(a.files.legacyDirectory, loadedAt, loadedAt))
 	a.expireLegacyResults(t.Context())
 	require.NoDirExists(t, a.files.legacyDirectory)
+}
+
+func TestLegacyResultsUseNoStorageOfAnotherWorker(t *testing.T) {
+	directory := filepath.Dir(writeLegacyResultFile(t, newSavedResult("old")))
+	loadAgent(t, directory, "cluster", "owner")
+	for range 2 {
+		other := loadAgent(t, directory, "cluster", "other")
+		require.True(t, other.host.HasUnfetchedResult())
+		require.Zero(t, other.host.GetUnfetchedBytes())
+		require.NoError(t, other.saveResults())
+	}
+}
+
+func TestDrainedWorkerWaitsOnlyForLegacyResultsThatNoClientHasFetched(t *testing.T) {
+	first, second := newSavedResult("first"), newSavedResult("second")
+	second.Key.Ticket = 2
+	directory := filepath.Dir(writeLegacyResultFile(t, first, second))
+	owner, other := loadAgent(t, directory, "cluster", "owner"), loadAgent(t, directory, "cluster", "other")
+	ended := make(chan bool, 1)
+	go func() { ended <- other.waitForClients(t.Context(), false, func() bool { return false }) }()
+	fetchResult := func(ticket protocol.DecisionID) {
+		acks := &protocol.Acks{Acks: []protocol.Ack{{Ticket: ticket, IsFetched: true}}}
+		owner.Update(func(now protocol.Time, host *core.Host) { host.HandleAcks(now, core.NewSession(nil), acks) })
+		require.NoError(t, owner.exchangeLegacyKeys())
+		require.NoError(t, other.exchangeLegacyKeys())
+	}
+	require.NoError(t, os.WriteFile(owner.files.getLegacyKeyPath(), []byte("[0-2[0-7]\n"), 0o600)) // A partial write.
+	fetchResult(first.Key.Ticket)
+	require.Never(t, func() bool { return len(ended) > 0 }, 5*maxTimerInterval, shutdownPollInterval)
+	fetchResult(second.Key.Ticket)
+	require.Eventually(t, func() bool { return len(ended) > 0 }, testTimeout, shutdownPollInterval)
 }

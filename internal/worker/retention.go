@@ -50,7 +50,7 @@ func (a *agent) extendRetentionLocked(now protocol.Time) {
 // requestAvailabilityLocked asks one gateway at a time, so that the cost does not grow with their count.
 func (a *agent) requestAvailabilityLocked(now protocol.Time) {
 	clock := &a.retention
-	if now < clock.nextRequest || a.host.GetUnfetchedBytes() == 0 {
+	if now < clock.nextRequest || !a.host.HasRetainedOutput() {
 		return
 	}
 	clock.nextRequest = now.Add(availabilityInterval)

@@ -91,7 +91,7 @@ func (a *agent) waitForClients(ctx context.Context, isSaved bool, isOverdue func
 	start := time.Now()
 	a.Update(func(protocol.Time, *core.Host) { a.retention.outageTime = 0 })
 	a.waitForGateways(ctx, func(now protocol.Time, host *core.Host) bool {
-		if host.GetUnfetchedBytes() == 0 || isOverdue() && !host.HasUnfetchedResult() {
+		if !host.HasRetainedOutput() || isOverdue() && !host.HasUnfetchedResult() {
 			return true
 		}
 		hasResults = isSaved && a.isFullStopLocked(start) &&

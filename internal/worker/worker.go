@@ -92,6 +92,7 @@ func Run(ctx context.Context, config Config) error {
 	start(func(ctx context.Context) { loop.Run(ctx, a.finishRound) })
 	start(a.runHeartbeats)
 	start(a.expireLegacyResults)
+	start(a.runLegacyKeyExchange)
 	start(func(ctx context.Context) {
 		a.endpoint.Serve(ctx, listener, transport.Server{Roles: []pki.Role{pki.RoleGateway, pki.RoleGuard},
 			HandleConn: a.serveConn})

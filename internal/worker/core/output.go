@@ -29,6 +29,8 @@ type output struct {
 	uncommittedSince protocol.Time
 	// isRestored says that an earlier process may have had readers, which continue without a first Read.
 	isRestored bool
+	// isLegacy is UnfetchedResult.IsLegacy.
+	isLegacy bool
 	// isAwaited says that the output also counts in outputStore.awaitedBytes.
 	isAwaited bool
 	// appliedExtension is the part of outputStore.getExtension that Expiry includes, or that preceded its retention.

@@ -53,6 +53,9 @@ type outputStore struct {
 	exemptions map[protocol.ShardID]time.Duration
 	// exclusions has the part of a shard's exemption that does not apply to a tenant.
 	exclusions map[protocol.TenantShard]time.Duration
+	// legacyBytes counts the outputs with isLegacy, which are not in usedBytes.
+	legacyBytes       int
+	fetchedLegacyKeys []resultcache.Key
 	// cached holds the last result of find that came from the cache.
 	cached output
 }
@@ -117,6 +120,10 @@ func (s *outputStore) retain(finished *output, deadline protocol.Time) {
 }
 
 func (s *outputStore) charge(finished *output, byteCount int) {
+	if finished.isLegacy {
+		s.legacyBytes += byteCount
+		return
+	}
 	s.usedBytes += byteCount
 	s.tenantBytes[finished.Tenant] += byteCount
 	if finished.isAwaited {
@@ -218,6 +225,9 @@ func (s *outputStore) acknowledge(now protocol.Time, session *Session, stored *o
 		s.applyExtension(stored)
 		stored.isFetched = true
 		s.cache.Put(now, stored.key, &stored.Result)
+		if stored.isLegacy {
+			s.fetchedLegacyKeys = append(s.fetchedLegacyKeys, stored.key)
+		}
 	}
 	switch {
 	case !stored.isFetched && ack.HasRead:
@@ -294,6 +304,8 @@ type UnfetchedResult struct {
 	Key    resultcache.Key
 	Tenant protocol.TenantID
 	Result resultcache.Result
+	// IsLegacy says that release 0.3.0 saved the result, so that it may be another worker's.
+	IsLegacy bool
 }
 
 // ListUnfetchedResults returns copies that stay valid, in the order of their keys.
@@ -308,7 +320,8 @@ func (h *Host) ListUnfetchedResults(now protocol.Time) []UnfetchedResult {
 			if len(stored.readers) > 0 {
 				result.Expiry = max(result.Expiry, now.Add(h.store.restartedRetention))
 			}
-			results = append(results, UnfetchedResult{Key: key, Tenant: stored.Tenant, Result: result})
+			results = append(results,
+				UnfetchedResult{Key: key, Tenant: stored.Tenant, Result: result, IsLegacy: stored.isLegacy})
 		}
 	}
 	slices.SortFunc(results, func(a, b UnfetchedResult) int {
@@ -323,7 +336,7 @@ func (h *Host) RestoreResult(saved *UnfetchedResult) {
 		h.store.remove(replaced)
 	}
 	restored := h.store.addCopy(saved.Key, saved.Tenant, &saved.Result)
-	restored.isRestored = true
+	restored.isRestored, restored.isLegacy = true, saved.IsLegacy
 	h.store.retain(restored, saved.Result.Expiry)
 }
 
@@ -399,8 +412,11 @@ func (h *Host) HasUnconfirmedCompletion(getStart func(protocol.ShardID) protocol
 
 func (o *output) isUnfetched() bool { return o.job == nil && !o.isFetched }
 
-// GetUnfetchedBytes returns the size of the results that wait for a client.
+// GetUnfetchedBytes returns the size of the results that wait for a client, except those with IsLegacy.
 func (h *Host) GetUnfetchedBytes() int { return h.store.usedBytes }
+
+// HasRetainedOutput reports whether any finished output waits for a client or is being read.
+func (h *Host) HasRetainedOutput() bool { return h.store.usedBytes > 0 || h.HasLegacyResult() }
 
 // GetCacheBytes returns the size of the result cache.
 func (h *Host) GetCacheBytes() int { return h.store.cache.GetUsedBytes() }

@@ -1,0 +1,21 @@
+package core
+
+import "github.com/floorguard/floorguard/internal/worker/resultcache"
+
+// HasLegacyResult reports whether a result with IsLegacy is retained.
+func (h *Host) HasLegacyResult() bool { return h.store.legacyBytes > 0 }
+
+// TakeFetchedLegacyKeys returns the keys of the results with IsLegacy that were fetched since its last call.
+func (h *Host) TakeFetchedLegacyKeys() (keys []resultcache.Key) {
+	keys, h.store.fetchedLegacyKeys = h.store.fetchedLegacyKeys, nil
+	return keys
+}
+
+// RemoveLegacyCopies takes the keys of results that clients have fetched from any worker. It keeps copies with readers.
+func (h *Host) RemoveLegacyCopies(fetchedKeys []resultcache.Key) {
+	for _, key := range fetchedKeys {
+		if stored := h.store.outputs[key]; stored != nil && stored.isLegacy && len(stored.readers) == 0 {
+			h.store.remove(stored)
+		}
+	}
+}
