@@ -197,6 +197,7 @@ func (a *agent) serveConn(conn *transport.Conn) {
 	p.session = core.NewSession(p)
 	p.session.GetBacklog = p.getBacklog
 	if conn.Peer.Role == pki.RoleGateway {
+		a.loadResultsDuringTakeover()
 		a.Update(func(protocol.Time, *core.Host) { a.gateways[p] = struct{}{} })
 	}
 	defer a.Update(func(protocol.Time, *core.Host) {

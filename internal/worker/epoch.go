@@ -26,6 +26,7 @@ func (a *agent) leaveEpoch() *Handover {
 	if listed := a.discoveredGuards.Load(); listed != nil {
 		handover.newEpoch.DiscoveredGuards = *listed
 	}
+	a.takeover.disableLoading()
 	a.keepUnfetchedResults(handover)
 	handover.fetchedResults = a.saveFetchedResults()
 	return handover

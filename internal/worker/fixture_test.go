@@ -41,6 +41,7 @@ type fakeGuards struct {
 	answerCount    int
 	hasGateway     bool // Leases.HasGateway
 	hasSilentShard bool // Leases.SilentShards has shard 0
+	isNameInUse    bool // Every answer is LeaseNameInUse.
 }
 
 func newEndpoint(authority *pkitest.Authority, role pki.Role) *transport.Endpoint {
@@ -111,6 +112,9 @@ func (g *fakeGuards) serveConn(index int, conn *transport.Conn) {
 						heartbeat.Registration = known.Registration
 					}
 					g.workers[heartbeat.Incarnation], lease.State = heartbeat, protocol.LeaseGranted
+				}
+				if g.isNameInUse {
+					lease.State = protocol.LeaseNameInUse
 				}
 				lease.IsDrained = g.isDrained
 				leases.Workers = append(leases.Workers, lease)

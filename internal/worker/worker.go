@@ -91,6 +91,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	start(func(ctx context.Context) { loop.Run(ctx, a.finishRound) })
 	start(a.runHeartbeats)
+	start(a.pollPredecessorResults)
 	start(a.expireLegacyResults)
 	start(a.runLegacyKeyExchange)
 	start(func(ctx context.Context) {
