@@ -143,6 +143,7 @@ func TestLeaderHandsOverWhenItsRequestIDArchiveCannotWrite(t *testing.T) {
 		return status.Shards[0].Leader != "" && status.Shards[0].Leader != leader.Name
 	})
 	require.NoDirExists(t, filepath.Join(archive, "damaged"))
-	require.NoError(t, os.RemoveAll(filepath.Join(archive, "current", "manifest.new")))
+	// The rename is atomic. During os.RemoveAll, the guard can replace the emptied directory with its file.
+	require.NoError(t, os.Rename(filepath.Join(archive, "current", "manifest.new"), filepath.Join(t.TempDir(), "removed")))
 	c.waitForStatus(isHealthy)
 }
