@@ -3,16 +3,20 @@ package main
 import (
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/cli/clusterfile"
 	"github.com/floorguard/floorguard/internal/guard/admin"
 	"github.com/floorguard/floorguard/internal/net/ops"
 	"github.com/floorguard/floorguard/internal/net/pki"
+	"github.com/floorguard/floorguard/internal/storage/audit"
 	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
@@ -118,5 +122,98 @@ func TestRetryOfASkippedShardsRequestDoesNotRunAgain(t *testing.T) {
 		c, _, tickets := rollBackPastMove(t)
 		c.forceAcknowledgement()
 		c.requireReplayedTickets(tickets)
+	})
+}
+
+func TestArchiveOmitsALostShardAndAcceptsItsSuccessor(t *testing.T) {
+	t.Parallel()
+	c, guards := startRestorableDev(t, controlVoterCount+1)
+	data, archive := guards[controlVoterCount].DataDirectory, t.TempDir()
+	addShard := func() {
+		c.requireSuccess("shard", "add", "--replicas", "guard-4")
+		c.requireSuccess("shard", "move", "acme", "1")
+	}
+	rollBack := c.snapshotVoters(guards)
+	addShard()
+	c.stopGuards(guards[:controlVoterCount])
+	rollBack()
+	c.waitUntilNodesAreReady()
+	require.DirExists(t, filepath.Join(data, "shard-1"))
+	require.EventuallyWithT(t, func(collect *assert.CollectT) { // guard-4 replaces its control log asynchronously.
+		hosted, _, err := audit.SplitGroups(data)
+		require.NoError(collect, err)
+		require.Len(collect, hosted, 1)
+	}, waitTimeout, pollInterval)
+	c.requireOffline("audit", "archive", "--data-dir", data, "--to", archive)
+	require.NoDirExists(t, filepath.Join(archive, "shard-1"))
+	c.requireSuccess("restore", "acknowledge")
+	addShard()
+	c.requireOffline("audit", "archive", "--data-dir", data, "--to", archive)
+	require.DirExists(t, filepath.Join(archive, "shard-1"))
+}
+
+func TestSecondRollbackFindsTheRequestsOfATenantThatTheFirstLacked(t *testing.T) {
+	t.Parallel()
+	c, guards := startRestorableDev(t, controlVoterCount+1)
+	c.requireSuccess("shard", "add", "--replicas", "guard-4")
+	for tenant := range c.file.APIKeys { // The next tenant is assigned to the empty shard-0.
+		c.requireSuccess("shard", "move", tenant, "1")
+	}
+	rollBackTooFar := c.snapshotVoters(guards)
+	c.requireSuccess("apply", "-f",
+		writeFile(t, "tenants: [{name: new, contracts: [{model: sim, floor_rps: 10, deadline_ms: 1000}]}]"))
+	key := c.createKey("key", "create", "new").Secret
+	rollBackBeforeMove := c.snapshotVoters(guards)
+	c.requireSuccess("shard", "move", "new", "1")
+	c.waitUntilKeyIsServed(key)
+	tickets := c.completeRequests(key, "order", 5)
+	for _, rollBack := range []func(){rollBackTooFar, rollBackBeforeMove} {
+		c.stopGuards(guards[:controlVoterCount])
+		c.token = ""
+		rollBack()
+		c.waitUntilNodesAreReady()
+	}
+	c.requireSuccess("restore", "acknowledge")
+	c.waitUntilKeyIsServed(key)
+	for index, replayed := range c.sendCompletions(key, "order", len(tickets)) {
+		require.Equal(t, tickets[index], replayed.ticket, secondRunReason)
+	}
+}
+
+func TestColdCopiesFromBeforeAMoveRunNoRetryAgain(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, secondRunReason, func(t *testing.T) {
+		c, guards := startRestorableDev(t, controlVoterCount+1)
+		voters, copies, key := guards[:controlVoterCount], t.TempDir(), c.file.APIKeys["acme"]
+		c.requireSuccess("shard", "add", "--replicas", "guard-4")
+		c.stopGuards(guards)
+		for _, voter := range voters {
+			replaceDirectory(t, filepath.Join(copies, voter.Name), voter.DataDirectory)
+		}
+		c.startGuards(guards)
+		c.waitUntilKeyIsServed(key)
+		c.requireSuccess("shard", "move", "acme", "1")
+		tickets := c.completeRequests(key, "order", 5)
+		others := slices.Concat(c.file.ListNodes(pki.RoleGateway), c.file.ListNodes(pki.RoleWorker))
+		for _, node := range others {
+			c.stopNode(node)
+		}
+		c.stopGuards(guards)
+		for _, voter := range voters {
+			// dev sets --watermark-dir, which is off by default and would reveal the rollback.
+			require.NoError(t, os.RemoveAll(filepath.Join(c.directory, voter.Name, "watermark")))
+			require.NoError(t, os.RemoveAll(voter.DataDirectory))
+			require.NoError(t, os.Rename(filepath.Join(copies, voter.Name), voter.DataDirectory))
+		}
+		c.startGuards(voters)
+		for _, node := range others {
+			startProcess(t, node.Argv[1:]...) // Without shard-1, a gateway serves but is not ready.
+		}
+		for _, gateway := range c.file.ListNodes(pki.RoleGateway) {
+			c.waitForCompletionStatusAt(gateway.URL, key, http.StatusOK)
+		}
+		for index, replayed := range c.sendCompletions(key, "order", len(tickets)) {
+			require.Contains(t, []string{"", tickets[index]}, replayed.ticket, secondRunReason)
+		}
 	})
 }

@@ -117,7 +117,7 @@ func captureGroup(directory string, group uint32) (_ *groupImage, err error) {
 	}
 	image.voters, err = core.ListStoredVoters(image.log.GetContents())
 	if err == nil {
-		image.creationEpoch, _, err = readCreationEpoch(path)
+		image.creationEpoch, _, err = audit.ReadCreationEpoch(path)
 	}
 	if err == nil && group == protocol.ControlGroup {
 		if image.catalog, err = audit.ReadCatalog(image.log); err == nil {

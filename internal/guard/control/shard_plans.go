@@ -40,20 +40,22 @@ func (p *ShardPlans) Code(c *codec.Coder) {
 // ShardLog is the state of a shard that decides nothing until its plans are merged.
 type ShardLog interface {
 	GetLoggedPlans() (version uint64, ownerships catalog.Ownerships)
+	FindServedTenants() map[protocol.TenantID]bool
 	ComputeSeal(ownership *catalog.Ownership) protocol.Seal
 }
 
 // NewShardPlans returns the plans version in the log of shard, and those of its own ownerships that current lacks.
 func NewShardPlans(current *catalog.Catalog, shard protocol.ShardID, log ShardLog) *ShardPlans {
 	version, ownerships := log.GetLoggedPlans()
-	plans := &ShardPlans{Version: version}
+	plans, isServed := &ShardPlans{Version: version}, log.FindServedTenants()
 	for _, tenant := range current.Tenants {
 		ownership := ownerships.Find(tenant.ID)
 		if ownership == nil {
-			if !current.HasOwner(&tenant, shard, catalog.OwnerExpired) {
+			if !isServed[tenant.ID] && !current.HasOwner(&tenant, shard, catalog.OwnerExpired) {
 				continue
 			}
-			// The shard may have served the tenant under an earlier restore that lacked the moves of current.
+			// The shard may have served the tenant under an earlier restore that lacked the moves of current,
+			// or have dropped its ownership under one that lacked the tenant.
 			ownership = &catalog.Ownership{Tenant: tenant.ID, Owners: []catalog.Owner{{Shard: shard}}}
 		}
 		var logged loggedOwner

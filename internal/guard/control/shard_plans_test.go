@@ -27,6 +27,8 @@ type shardLog struct{ *catalog.Catalog }
 
 func (l shardLog) GetLoggedPlans() (uint64, catalog.Ownerships) { return l.PlansVersion, l.Ownerships }
 
+func (shardLog) FindServedTenants() map[protocol.TenantID]bool { return nil }
+
 func (l shardLog) ComputeSeal(*catalog.Ownership) protocol.Seal {
 	return protocol.Seal{LastWindow: l.Time.Window(), LastEmbeddedWindow: l.Time.Window()}
 }

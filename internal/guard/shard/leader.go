@@ -13,6 +13,7 @@ import (
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
+	"github.com/floorguard/floorguard/internal/storage/ledgerstate"
 	"github.com/floorguard/floorguard/internal/storage/record"
 	"github.com/floorguard/floorguard/internal/trusted/admission"
 	"github.com/floorguard/floorguard/internal/trusted/ledger"
@@ -106,6 +107,18 @@ func (l *Leader) HasEnteredEpoch(epoch protocol.ClusterEpoch) bool {
 // GetLoggedPlans returns the version and the ownerships of the ledger's plans.
 func (l *Leader) GetLoggedPlans() (uint64, catalog.Ownerships) {
 	return l.ledger.PlansVersion, l.ledger.Ownerships
+}
+
+// FindServedTenants returns the set of tenants that have bills or window counts in the ledger.
+func (l *Leader) FindServedTenants() map[protocol.TenantID]bool {
+	var unused ledgerstate.Account
+	isServed, accounts := map[protocol.TenantID]bool{}, l.ledger.GetAccounts()
+	for index := range accounts {
+		if account := &accounts[index]; account.Usage != unused.Usage || account.Windows != unused.Windows {
+			isServed[account.Tenant] = true
+		}
+	}
+	return isServed
 }
 
 // ComputeSeal returns the bounds of the decisions so far for the tenant of ownership.

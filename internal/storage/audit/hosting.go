@@ -43,7 +43,7 @@ func IsAbandoned(current *catalog.Catalog, group uint32, member protocol.MemberI
 }
 
 // SplitGroups divides the groups of a data directory into those that its guard hosts and those that it has abandoned.
-// A directory without an identity file has abandoned none.
+// A directory without an identity file has abandoned none. A shard that a restore has lost is not hosted.
 func SplitGroups(dataDirectory string) (hosted, abandoned []uint32, err error) {
 	identity, err := readIdentity(dataDirectory, dataIdentityName)
 	if err != nil {
@@ -58,16 +58,21 @@ func SplitGroups(dataDirectory string) (hosted, abandoned []uint32, err error) {
 		return nil, nil, err
 	}
 	for _, group := range groups {
+		isLost, err := hasLostReplica(current, dataDirectory, group)
+		if err != nil {
+			return nil, nil, err
+		}
 		if IsAbandoned(current, group, identity.Member) {
 			abandoned = append(abandoned, group)
-		} else {
+		} else if !isLost {
 			hosted = append(hosted, group)
 		}
 	}
 	return hosted, abandoned, nil
 }
 
-// ListAbsentShards returns the groups of the shards that the guard of dataDirectory neither hosts nor has abandoned.
+// ListAbsentShards returns the groups of the shards that the guard of dataDirectory neither hosts nor has abandoned,
+// and of those whose directory still has the replica of a lost shard.
 func ListAbsentShards(dataDirectory string) (absent []uint32, err error) {
 	identity, err := readIdentity(dataDirectory, dataIdentityName)
 	if err != nil || identity.Member == 0 {
@@ -79,7 +84,11 @@ func ListAbsentShards(dataDirectory string) (absent []uint32, err error) {
 		return nil, err
 	}
 	for _, shard := range current.Shards {
-		if !slices.Contains(groups, shard.ID.Group()) && !slices.Contains(shard.Replicas, identity.Member) {
+		isLost, err := hasLostReplica(current, dataDirectory, shard.ID.Group())
+		if err != nil {
+			return nil, err
+		}
+		if isLost || !slices.Contains(groups, shard.ID.Group()) && !slices.Contains(shard.Replicas, identity.Member) {
 			absent = append(absent, shard.ID.Group())
 		}
 	}
