@@ -7,4 +7,5 @@
 - **Fix.** The check bounds the count of paths that consume no character between any two positions, and answers 400 above 256. A repeated group without any character counts as two paths, which also refuses `^((){1999}){1999}$`.
   An anchor in a group [remains](bug-schema-rewrites-changed-valid-outputs.md). With each of the three patterns, the tester's script now gets only 200 for the contracted tenant.
 - **Cost.** Some patterns that the server would survive are refused, such as `^(a?|b?){9}$` and `^(){9}$`. None of the tester's 151 ordinary schemas is. At the limit, `^((a?|a?){8}x)+$` took under 0.1 s on both servers with a tiny model.
+  The limit was [raised later](bug-limit-of-empty-paths-refused-harmless-patterns.md).
 - **Test.** `TestPatternWithManyEmptyPathsIsRefused`, `TestPatternWithFewEmptyPathsIsAccepted`.

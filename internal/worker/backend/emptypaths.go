@@ -1,9 +1,22 @@
 package backend
 
-import "math"
+import (
+	"fmt"
+	"math"
+)
 
-// maxEmptyPaths bounds emptyPaths.maxCount. Ollama follows each path, on the thread that generates for every slot.
-const maxEmptyPaths = 256
+const (
+	// maxEmptyPaths bounds emptyPaths.maxCount. Ollama follows each path, on the thread that generates for every slot.
+	maxEmptyPaths = 512
+	// maxLlamaCppEmptyPaths applies instead to a pattern of at most maxShortPatternBytes. The time of llama.cpp grows
+	// with the terms on the paths, not with the count of paths.
+	maxLlamaCppEmptyPaths = maxTermCount - 1
+	maxShortPatternBytes  = 128
+	// maxEmptyTerms bounds a pattern's terms without a character, such as "()" and "a{0}". Both servers visit each.
+	maxEmptyTerms = 10
+)
+
+var errTooManyEmptyTerms = fmt.Errorf(`it has over %d terms that match only empty text, such as "()"`, maxEmptyTerms)
 
 // emptyPaths has upper bounds of the count of paths that consume no character between two positions of a term.
 type emptyPaths struct {

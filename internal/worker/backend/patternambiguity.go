@@ -59,6 +59,8 @@ type patternTerm struct {
 	activeLastCount int64
 	// ambiguousCount counts the transitions into and within the parts that can start at several offsets of one text.
 	ambiguousCount int64
+	// emptyTermCount counts the parts without a character as they are written, with no repetition expanded.
+	emptyTermCount int
 }
 
 func newCharacterTerm(set characterSet) patternTerm {
@@ -71,6 +73,14 @@ func newEmptyTerm() patternTerm {
 }
 
 func (t patternTerm) matchesEmptyText() bool { return t.emptyPaths.matchCount > 0 }
+
+// countIfEmpty includes t itself in emptyTermCount if it has no character.
+func (t patternTerm) countIfEmpty() patternTerm {
+	if t.firstCount == 0 {
+		t.emptyTermCount++
+	}
+	return t
+}
 
 func (t patternTerm) saturateCounts() patternTerm {
 	t.firstCount, t.lastCount = min(t.firstCount, maxTermCount), min(t.lastCount, maxTermCount)
@@ -92,6 +102,7 @@ func (t patternTerm) appendTerm(next patternTerm) patternTerm {
 		activeLastCount: next.activeLastCount,
 		transitionCount: t.transitionCount + t.lastCount*next.firstCount + next.transitionCount,
 		ambiguousCount:  max(t.ambiguousCount, next.ambiguousCount),
+		emptyTermCount:  t.emptyTermCount + next.emptyTermCount,
 	}
 	if t.matchesEmptyText() {
 		result.firstCharacters = t.firstCharacters.unite(next.firstCharacters)
@@ -122,6 +133,7 @@ func (t patternTerm) addAlternative(other patternTerm) patternTerm {
 		activeLastCount: t.activeLastCount + other.activeLastCount,
 		transitionCount: t.transitionCount + other.transitionCount,
 		ambiguousCount:  t.ambiguousCount + other.ambiguousCount,
+		emptyTermCount:  t.emptyTermCount + other.emptyTermCount,
 	}
 	if t.firstCharacters.overlaps(other.firstCharacters) {
 		result.continuations = result.characters
@@ -138,7 +150,7 @@ func (t patternTerm) repeatTerm(counts repetition) patternTerm {
 		copyCount, loopCount = minimum+1, 1
 	}
 	if copyCount == 0 {
-		return newEmptyTerm()
+		return newEmptyTerm().countIfEmpty()
 	}
 	result, linkCount := t, copyCount-1
 	if t.firstCount == 0 { // The server visits each copy of "()", which has no transition to count.

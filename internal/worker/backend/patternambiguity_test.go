@@ -66,3 +66,29 @@ func TestPatternWithFewEmptyPathsIsAccepted(t *testing.T) {
 		assert.NoError(t, new(schemaChecker).checkPattern(rewritePattern(pattern)), pattern)
 	}
 }
+
+// emptyPathPatterns have 5,184 to 28,672 empty paths.
+var emptyPathPatterns = []string{
+	`^((.*)?\n?){1,10}$`, `^(([0-9]*)?,?){1,10}$`, `^([A-Z]?|[0-9]?){6,12}$`, `^(([a-z]* ?){0,5},?){0,4}$`,
+}
+
+func TestLimitOfEmptyPathsDependsOnTheServer(t *testing.T) {
+	ollama, llamaCpp := schemaChecker{}, schemaChecker{isLlamaCpp: true}
+	for _, pattern := range append([]string{`^(.*?\s*){1,10}$`, `^(\d*?,?){1,10}$`}, emptyPathPatterns...) {
+		assert.NoError(t, llamaCpp.checkPattern(rewritePattern(pattern)))
+	}
+	require.NoError(t, ollama.checkPattern(`^([a-z]? ?){0,20}([0-9]? ?){0,20}$`))
+	require.NoError(t, ollama.checkPattern(`^(a?|b?){9}$`))
+	require.ErrorIs(t, ollama.checkPattern(`^(a?|b?){10}$`), errAmbiguousPattern)
+	require.ErrorIs(t, llamaCpp.checkPattern(`^(a?|b?){15}$`), errAmbiguousPattern)
+	require.ErrorIs(t, llamaCpp.checkPattern(`^(a`+strings.Repeat("|", 2000)+`)$`), errAmbiguousPattern)
+}
+
+func TestPatternWithManyEmptyTermsIsRefused(t *testing.T) {
+	for _, checker := range []schemaChecker{{}, {isLlamaCpp: true}} {
+		for _, term := range []string{`()`, `(?:)`, `(())`, `a{0}`, `(a){0,0}`, `((?=a))`} {
+			require.NoError(t, checker.checkPattern(`^(.?`+term+`){100}$`))
+			require.ErrorIs(t, checker.checkPattern(`^(.?`+strings.Repeat(term, 2000)+`){100}$`), errTooManyEmptyTerms)
+		}
+	}
+}

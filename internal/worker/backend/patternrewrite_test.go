@@ -42,10 +42,15 @@ func TestLlamaCppGetsAPatternForOneHundredWords(t *testing.T) {
 	for _, pattern := range []string{
 		`^([a-z]{1,30} ?){1,100}$`, `^([a-z0-9-]{1,63}\.?){1,127}$`, `^A: (?:[0-9A-Z_a-z]{1,30},?){0,100}[.]?$`,
 	} {
-		output := strings.TrimPrefix(generateForPattern(f, pattern, -100, 400), `"`)
-		assert.Regexp(t, regexp.MustCompile(`\{[01],\d+\}`).ReplaceAllString(pattern, "+"), output)
-		assert.GreaterOrEqual(t, len(output), 399, pattern)
+		checkWordListOutput(t, f, pattern)
 	}
+}
+
+func checkWordListOutput(t *testing.T, f *fixture, pattern string) {
+	t.Helper()
+	output := strings.TrimPrefix(generateForPattern(f, pattern, -100, 400), `"`)
+	assert.Regexp(t, regexp.MustCompile(`\{[01],\d+\}`).ReplaceAllString(pattern, "+"), output)
+	assert.GreaterOrEqual(t, len(output), 399, pattern)
 }
 
 func TestGreedyWordListMatchesTheSameTexts(t *testing.T) {
@@ -150,5 +155,12 @@ func TestSchemaWithoutAnEquivalentFormIsUnchanged(t *testing.T) {
 			fields.rewritePatterns("json_schema", isLlamaCpp)
 			assert.Equal(t, schema, fields.getField("json_schema"))
 		}
+	}
+}
+
+func TestJSONEscapesMakeNoPatternTooAmbiguous(t *testing.T) {
+	for _, pattern := range []string{`^.{1,72}: [\s\S]{1,1500}$`, `^(\S+\s*){1,200}$`} {
+		checker := schemaChecker{isLlamaCpp: true}
+		assert.NoError(t, checker.checkPattern(rewritePattern(pattern)), pattern)
 	}
 }

@@ -249,13 +249,17 @@ func (s *schemaChecker) checkPattern(pattern string) error {
 	if s.isLlamaCpp {
 		inner = unicodeProperty.ReplaceAllString(inner, "$1")
 	}
-	if err := scanPattern(inner); err != nil {
+	emptyPathLimit := int64(maxEmptyPaths)
+	if s.isLlamaCpp && len(inner) <= maxShortPatternBytes {
+		emptyPathLimit = maxLlamaCppEmptyPaths
+	}
+	if err := scanPattern(inner, emptyPathLimit); err != nil {
 		return fmt.Errorf(`the model server cannot process the schema's "pattern" %.100q: %w`, pattern, err)
 	}
 	return nil
 }
 
-func scanPattern(pattern string) error {
+func scanPattern(pattern string, emptyPathLimit int64) error {
 	groups := []patternGroup{newPatternGroup(patternTerm{})}
 	for previousToken := ""; len(pattern) > 0; {
 		group := &groups[len(groups)-1]
@@ -284,7 +288,7 @@ func scanPattern(pattern string) error {
 				return errors.New("it has an unmatched ')'")
 			}
 			groups = groups[:len(groups)-1]
-			groups[len(groups)-1].addTerm(group.buildTerm())
+			groups[len(groups)-1].addTerm(group.buildTerm().countIfEmpty())
 		case '|':
 			*group = newPatternGroup(group.buildTerm())
 		case '*', '+', '?', '{':
@@ -314,8 +318,10 @@ func scanPattern(pattern string) error {
 		groups[len(groups)-2].addTerm(groups[len(groups)-1].buildTerm())
 	}
 	term := groups[0].buildTerm()
-	if term.ambiguousCount > maxAmbiguousTransitions || term.emptyPaths.maxCount > maxEmptyPaths {
+	if term.ambiguousCount > maxAmbiguousTransitions || term.emptyPaths.maxCount > emptyPathLimit {
 		return errAmbiguousPattern
+	} else if term.emptyTermCount > maxEmptyTerms {
+		return errTooManyEmptyTerms
 	}
 	return nil
 }
