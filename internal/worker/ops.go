@@ -82,7 +82,7 @@ func (a *agent) Collect(metrics chan<- prometheus.Metric) {
 	a.mutex.Lock()
 	counters := a.host.Counters
 	cacheBytes := a.host.GetCacheBytes()
-	unfetchedBytes := a.host.GetUnfetchedBytes()
+	unfetchedBytes := a.host.GetUnfetchedBytes() + a.host.GetLegacyBytes()
 	workers := a.host.GetWorkers()
 	for _, worker := range workers {
 		usedSlots += worker.GetUsedSlots()

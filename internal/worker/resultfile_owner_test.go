@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/net/eventloop"
@@ -135,4 +136,17 @@ func TestDrainedWorkerWaitsOnlyForLegacyResultsThatNoClientHasFetched(t *testing
 	require.Never(t, func() bool { return len(ended) > 0 }, 5*maxTimerInterval, shutdownPollInterval)
 	fetchResult(second.Key.Ticket)
 	require.Eventually(t, func() bool { return len(ended) > 0 }, testTimeout, shutdownPollInterval)
+}
+
+func TestUnfetchedBytesMetricCountsLegacyResults(t *testing.T) {
+	directory := filepath.Dir(writeLegacyResultFile(t, newSavedResult("old")))
+	registry := prometheus.NewRegistry()
+	require.NoError(t, registry.Register(loadAgent(t, directory, "cluster", "owner")))
+	families, err := registry.Gather()
+	require.NoError(t, err)
+	values := map[string]float64{}
+	for _, family := range families {
+		values[family.GetName()] = family.GetMetric()[0].GetGauge().GetValue()
+	}
+	require.Positive(t, values["floorguard_worker_unfetched_result_bytes"])
 }

@@ -118,11 +118,13 @@ func TestWaitForClientsEndsAfterTheOutageTimeout(t *testing.T) {
 }
 
 func TestSilentShardDelaysNoCommitOfAnotherShard(t *testing.T) {
-	var tracker commitTracker
+	a := loadAgent(t, t.TempDir(), "cluster", "w")
+	tracker := &a.commits
 	now := protocol.Time(1)
 	recordLeasesFor := func(duration time.Duration, silentShards ...protocol.ShardID) {
 		for end := now.Add(duration); now < end; now = now.Add(protocol.HeartbeatInterval) {
-			tracker.recordLeases(now, false, silentShards)
+			a.lastLeases = time.Now().Add(time.Hour) // A stall of the test is no gap.
+			a.recordLeasesLocked(now, &protocol.Leases{SilentShards: silentShards})
 		}
 	}
 	beforeOutage := now

@@ -5,6 +5,9 @@ import "github.com/floorguard/floorguard/internal/worker/resultcache"
 // HasLegacyResult reports whether a result with IsLegacy is retained.
 func (h *Host) HasLegacyResult() bool { return h.store.legacyBytes > 0 }
 
+// GetLegacyBytes returns the size of the retained results with IsLegacy.
+func (h *Host) GetLegacyBytes() int { return h.store.legacyBytes }
+
 // TakeFetchedLegacyKeys returns the keys of the results with IsLegacy that were fetched since its last call.
 func (h *Host) TakeFetchedLegacyKeys() (keys []resultcache.Key) {
 	keys, h.store.fetchedLegacyKeys = h.store.fetchedLegacyKeys, nil
