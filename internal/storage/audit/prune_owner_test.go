@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/storage/audit/audittest"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 const ownerID = 65534
@@ -71,4 +72,22 @@ func TestArchiveByRootKeepsTheOwnerOfTheArchive(t *testing.T) {
 	require.Positive(t, copiedCount)
 	require.FileExists(t, filepath.Join(archive, controlTailName))
 	assertTreeOwner(t, archive)
+}
+
+func TestArchiveByRootKeepsAGroupWritableArchiveReadable(t *testing.T) {
+	const reason = "the archive's group cannot read the control tail"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		data, archive := writeDataDirectoryAsRoot(t), t.TempDir()
+		setTreeOwner(t, archive)
+		require.NoError(t, os.Chown(archive, 0, ownerID))
+		require.NoError(t, os.Chmod(archive, fs.ModeSetgid|0o770))
+
+		_, err := Archive(t.Context(), data, archive)
+		require.NoError(t, err)
+		info, err := os.Stat(filepath.Join(archive, controlTailName))
+		require.NoError(t, err)
+		owner := info.Sys().(*syscall.Stat_t)
+		require.True(t, owner.Gid == ownerID && info.Mode()&0o040 != 0,
+			"%s: owner %d:%d, mode %s", reason, owner.Uid, owner.Gid, info.Mode())
+	})
 }
