@@ -6,7 +6,7 @@
 - **Fix.** Before its first entry of an epoch, each shard has the control group merge its ownerships and exceed its plan version. The shard becomes
   a sealed owner (bug-late-merge-runs-requests-twice.md). Until every shard has reported, the API keys stay suspended.
   `restore acknowledge --force` exists because a shard that is lost for good would otherwise suspend all tenants for ever.
-  A rollback without `--restored` suspends nothing by itself, so a retry can still precede the merge (bug-undeclared-rollback.md).
+  A rollback without `--restored` suspends nothing by itself, but a retry is refused until the merge (bug-cold-copy-serves-before-merge.md), unless the rollback is undetected (bug-undeclared-rollback.md).
 - **Test.** `TestControlRollbackKeepsTheMoveInAShardsLog`, `TestRestoredCatalogKeepsEveryShardThatOwnedATenant`, `TestTenantReturnsFromAShardThatARestoreHasLost`,
   `TestChangesThatDependOnLostStateNeedEveryShard`.
 - **Cost.** After a restore, one shard without a leader delays the acknowledgement for all tenants.

@@ -1,9 +1,12 @@
-# After `restore acknowledge --force`, a retry can run again (open)
+# After `restore acknowledge --force`, a retry ran again
 
 - **Found by** a developer (a model) of the restore fixes.
-- **Symptom.** A restore loses a move, and its target is down. After `--force`, the source runs and bills the retries of the target's requests.
+- **Symptom.** A restore lost a move, and its target was down. After `--force`, the source ran and billed the retries of the target's requests.
 - **Cause.** Only the target's log has those request IDs, and the catalog does not name it as an owner.
-- **Fix.** None. If the source was rolled back too, every reachable disk is as it would be without the move. Only refusing all tenants is safe, which is the default that `--force` overrides.
-  If the source's log has the move, the tenant alone could be refused. That was not built: nothing bounds the target's windows, so a target that is lost for good would block the tenant.
-- **Test.** `TestRetryOfASkippedShardsRequestDoesNotRunAgain`, which is expected to fail.
-- **Cost.** None.
+- **Fix.** When the control group resumes from copied data, the catalog lists every shard as unmerged. A shard's merge, which precedes its first entry, removes it.
+  While one is listed, the other shards answer `guard_unavailable` to each request, lookup and cancellation whose ID they do not have and it may have.
+  They still serve their own duplicates, requests without a key, later tenants, and IDs dated more than an hour after the resumption, which the lost history cannot have admitted.
+  No tenant can be exempt: if the source was rolled back too, every reachable disk is as it would be without the move.
+- **Test.** `TestRetryOfASkippedShardsRequestDoesNotRunAgain`, `TestUnmergedShardMayHaveOnlyRequestIDsOfTheLostHistory`.
+  `TestLateMergeKeepsTheRequestsOfBothShards` now dates its UUIDv7 an hour ahead instead of a minute, because the latter is refused.
+- **Cost.** Catalog change 9. With a shard lost for good, each restore or move of the control group refuses new UUIDv7s and ULIDs for an hour, and other keys for `request_id_retention`.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/floorguard/floorguard/internal/net/ops"
 	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/storage/audit"
+	"github.com/floorguard/floorguard/internal/storage/requestid"
 	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
@@ -48,18 +50,39 @@ func (c *testCluster) requireReplayedTickets(tickets []string) {
 	}
 }
 
+// requireRefusedRetries requires that acme is served, except for the request IDs that shard-1 may have.
+func (c *testCluster) requireRefusedRetries(count int) {
+	key := c.file.APIKeys["acme"]
+	for _, gateway := range c.file.ListNodes(pki.RoleGateway) {
+		c.waitForCompletionStatusAt(gateway.URL, key, http.StatusOK)
+	}
+	for _, retry := range c.sendCompletions(key, "order", count) {
+		require.Equal(c, completion{status: http.StatusServiceUnavailable}, retry, secondRunReason)
+	}
+	url := c.file.ListNodes(pki.RoleGateway)[0].URL + "/v1/requests/order-0"
+	status, body := sendRequest(c, http.DefaultClient, http.MethodGet, url, key, "")
+	require.Equal(c, http.StatusServiceUnavailable, status, body)
+	c.waitForStatus(func(status admin.Status) bool {
+		return strings.Contains(strings.Join(status.Warnings, "\n"), "shard-1 has had no leader since")
+	})
+}
+
 func TestLateMergeKeepsTheRequestsOfBothShards(t *testing.T) {
 	t.Parallel()
 	c, host, tickets := rollBackPastMove(t)
 	key := c.file.APIKeys["acme"]
 	c.forceAcknowledgement()
-	// The UUIDv7 is dated after the seal of the lost move.
-	milliseconds := time.Now().Add(time.Minute).UnixMilli()
+	var milliseconds int64
 	getRequestID := func(index int) string {
 		return fmt.Sprintf("%08x-%04x-7000-8000-%012x", milliseconds>>16, milliseconds&0xffff, index)
 	}
-	first := c.sendCompletionsWithIDs(key, getRequestID, 1)[0]
-	require.Equal(t, http.StatusOK, first.status)
+	var first completion
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		// The UUIDv7 must be dated after any that the lost history can have admitted.
+		milliseconds = time.Now().Add(requestid.MaxLead - time.Second).UnixMilli()
+		first = c.sendCompletionsWithIDs(key, getRequestID, 1)[0]
+		require.Equal(collect, http.StatusOK, first.status)
+	}, waitTimeout, pollInterval)
 	c.startGuards(host)
 	c.waitUntilNodesAreReady()
 	c.requireSuccess("apply", "-f", writeFile(t, "tenants: [{name: new}]")) // It waits for the report of shard-1.
@@ -118,11 +141,17 @@ func TestReplayAcceptsThePlansThatAControlRollbackHasLost(t *testing.T) {
 
 func TestRetryOfASkippedShardsRequestDoesNotRunAgain(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, secondRunReason, func(t *testing.T) {
-		c, _, tickets := rollBackPastMove(t)
-		c.forceAcknowledgement()
-		c.requireReplayedTickets(tickets)
-	})
+	c, host, tickets := rollBackPastMove(t)
+	c.forceAcknowledgement()
+	c.requireRefusedRetries(len(tickets))
+	voters := c.file.ListNodes(pki.RoleGuard)[:controlVoterCount]
+	c.stopGuards(voters)
+	c.startGuards(voters)
+	c.requireRefusedRetries(len(tickets))
+	c.startGuards(host)
+	c.waitUntilKeyIsServed(c.file.APIKeys["acme"])
+	c.requireReplayedTickets(tickets)
+	c.completeRequests(c.file.APIKeys["acme"], "new", 5)
 }
 
 func TestArchiveOmitsALostShardAndAcceptsItsSuccessor(t *testing.T) {
@@ -182,38 +211,34 @@ func TestSecondRollbackFindsTheRequestsOfATenantThatTheFirstLacked(t *testing.T)
 
 func TestColdCopiesFromBeforeAMoveRunNoRetryAgain(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, secondRunReason, func(t *testing.T) {
-		c, guards := startRestorableDev(t, controlVoterCount+1)
-		voters, copies, key := guards[:controlVoterCount], t.TempDir(), c.file.APIKeys["acme"]
-		c.requireSuccess("shard", "add", "--replicas", "guard-4")
-		c.stopGuards(guards)
-		for _, voter := range voters {
-			replaceDirectory(t, filepath.Join(copies, voter.Name), voter.DataDirectory)
-		}
-		c.startGuards(guards)
-		c.waitUntilKeyIsServed(key)
-		c.requireSuccess("shard", "move", "acme", "1")
-		tickets := c.completeRequests(key, "order", 5)
-		others := slices.Concat(c.file.ListNodes(pki.RoleGateway), c.file.ListNodes(pki.RoleWorker))
-		for _, node := range others {
-			c.stopNode(node)
-		}
-		c.stopGuards(guards)
-		for _, voter := range voters {
-			// dev sets --watermark-dir, which is off by default and would reveal the rollback.
-			require.NoError(t, os.RemoveAll(filepath.Join(c.directory, voter.Name, "watermark")))
-			require.NoError(t, os.RemoveAll(voter.DataDirectory))
-			require.NoError(t, os.Rename(filepath.Join(copies, voter.Name), voter.DataDirectory))
-		}
-		c.startGuards(voters)
-		for _, node := range others {
-			startProcess(t, node.Argv[1:]...) // Without shard-1, a gateway serves but is not ready.
-		}
-		for _, gateway := range c.file.ListNodes(pki.RoleGateway) {
-			c.waitForCompletionStatusAt(gateway.URL, key, http.StatusOK)
-		}
-		for index, replayed := range c.sendCompletions(key, "order", len(tickets)) {
-			require.Contains(t, []string{"", tickets[index]}, replayed.ticket, secondRunReason)
-		}
-	})
+	c, guards := startRestorableDev(t, controlVoterCount+1)
+	voters, copies, key := guards[:controlVoterCount], t.TempDir(), c.file.APIKeys["acme"]
+	c.requireSuccess("shard", "add", "--replicas", "guard-4")
+	c.stopGuards(guards)
+	for _, voter := range voters {
+		replaceDirectory(t, filepath.Join(copies, voter.Name), voter.DataDirectory)
+	}
+	c.startGuards(guards)
+	c.waitUntilKeyIsServed(key)
+	c.requireSuccess("shard", "move", "acme", "1")
+	tickets := c.completeRequests(key, "order", 5)
+	others := slices.Concat(c.file.ListNodes(pki.RoleGateway), c.file.ListNodes(pki.RoleWorker))
+	for _, node := range others {
+		c.stopNode(node)
+	}
+	c.stopGuards(guards)
+	for _, voter := range voters {
+		// dev sets --watermark-dir, which is off by default and would reveal the rollback.
+		require.NoError(t, os.RemoveAll(filepath.Join(c.directory, voter.Name, "watermark")))
+		require.NoError(t, os.RemoveAll(voter.DataDirectory))
+		require.NoError(t, os.Rename(filepath.Join(copies, voter.Name), voter.DataDirectory))
+	}
+	c.startGuards(voters)
+	for _, node := range others {
+		startProcess(t, node.Argv[1:]...) // Without shard-1, a gateway serves but is not ready.
+	}
+	c.requireRefusedRetries(len(tickets))
+	c.startGuards(guards[controlVoterCount:])
+	c.waitUntilKeyIsServed(key)
+	c.requireReplayedTickets(tickets)
 }

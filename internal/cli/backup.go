@@ -128,7 +128,7 @@ func newAcknowledgeCommand() *cobra.Command {
 		Example: "  floorguard restore acknowledge --cluster cluster.json",
 		Args:    rejectArguments,
 	}
-	force := command.Flags().Bool("force", false, "skip a shard that is down; its requests may then run again")
+	force := command.Flags().Bool("force", false, "skip a shard that is down; request IDs that it may have are refused")
 	setAdminRun(command, admin.DefaultTimeout, func(ctx context.Context, client *admin.Client, _ []string) error {
 		if err := client.AcknowledgeRestore(ctx, *force); err != nil {
 			return err

@@ -74,7 +74,7 @@ func (l *shardLeadership) waitForMergedCatalog() *catalog.Catalog {
 	n := l.host.node
 	for {
 		current := n.GetCatalog()
-		if l.GetLeader().HasEnteredEpoch(current.Restore.Epoch) {
+		if l.GetLeader().HasEnteredEpoch(current.Restore.Epoch) && !current.IsUnmerged(l.host.id) {
 			return current
 		}
 		plans := control.NewShardPlans(current, l.host.id, l.GetLeader())

@@ -72,6 +72,17 @@ func appendRestoreProblem(problems []string, restore *RestoreStatus) []string {
 	return append(problems, description+": repeat later revocations, then run 'floorguard restore acknowledge'")
 }
 
+func listUnmergedShardWarnings(current *catalog.Catalog) (warnings []string) {
+	for _, unmerged := range current.UnmergedShards {
+		if current.MayUnmergedShardHaveRequestID(unmerged.LastTenantID, 0, current.Time) {
+			warnings = append(warnings, fmt.Sprintf("shard-%d has had no leader since the control group resumed from "+
+				"copied data; until it has one, or until %s, an Idempotency-Key that it may have gets guard_unavailable",
+				unmerged.Shard, unmerged.ResumedAt.Add(current.Settings.RequestIDRetention).UTC().Format(time.RFC3339)))
+		}
+	}
+	return warnings
+}
+
 // shardResumeTimeout is how long after a resumption an acknowledgement waits for the shards instead of failing.
 const shardResumeTimeout = 10 * time.Second
 
@@ -92,7 +103,8 @@ func (s *server) acknowledgeRestore(ctx context.Context, r *request) (any, error
 			return control.ErrDeferred
 		}
 		return errors.New("a shard has had no leader since the restore, and a tenant may have moved to it in the lost " +
-			"period, so a retry could run twice; start its guards (see 'floorguard status'), or use --force")
+			"period, so a retry could run twice; start its guards (see 'floorguard status'), or use --force, which " +
+			"refuses each Idempotency-Key that it may have")
 	})
 	return nil, err
 }

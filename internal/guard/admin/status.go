@@ -95,6 +95,7 @@ func buildStatus(
 	status.ClusterProblems = append(listProblems(status), listDiskProblems(current, reports[protocol.ControlGroup])...)
 	status.Problems = append(slices.Clone(status.ClusterProblems), listContractProblems(status.Contracts)...)
 	status.Warnings = append(listLoadWarnings(current, status.Shards), listGroupWarnings(current, reports)...)
+	status.Warnings = append(status.Warnings, listUnmergedShardWarnings(current)...)
 	if isSummary {
 		status.Gateways = []NodeHealth{}
 		status.Contracts = nil

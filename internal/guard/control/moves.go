@@ -113,8 +113,7 @@ func (l *Leader) advanceMove(change *catalog.Change, moving *catalog.Ownership) 
 
 // expireOwners marks the sealed owners whose request IDs are all past the retention.
 func (l *Leader) expireOwners(change *catalog.Change) {
-	// A request that arrived within the retention may be decided MaxAttemptAge later.
-	watermark := change.Time.Add(-l.catalog.Settings.RequestIDRetention).Add(-protocol.MaxAttemptAge).Window()
+	watermark := l.catalog.GetRetentionWatermark(change.Time)
 	isDue := func(owner catalog.Owner) bool {
 		return owner.State == catalog.OwnerSealed && owner.LastWindow < watermark
 	}

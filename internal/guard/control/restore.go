@@ -25,6 +25,10 @@ func StartEpoch(group uint32, epoch protocol.ClusterEpoch) Command {
 		if group == protocol.ControlGroup {
 			next.LostAfter = current.Time
 			next.Suspension.LastKeyID = current.GetLastKeyID()
+			for _, shard := range current.Shards {
+				change.UnmergedShards = append(change.UnmergedShards,
+					catalog.UnmergedShard{Shard: shard.ID, ResumedAt: change.Time, LastTenantID: current.GetLastTenantID()})
+			}
 		} else if previous.Loss != catalog.LossAcknowledged && change.Time.Sub(previous.ResumedAt) <= maxResumeSpread {
 			next.LostAfter, next.ResumedAt = previous.LostAfter, previous.ResumedAt
 			next.Suspension = previous.Suspension

@@ -17,6 +17,9 @@ import (
 type ShardPlans struct {
 	Version uint64
 	owners  []loggedOwner
+	shard   protocol.ShardID
+	// epoch is that of the catalog with which owners were compared.
+	epoch protocol.ClusterEpoch
 }
 
 // loggedOwner is the shard's own ownership of a tenant, sealed at the end of its log at the latest.
@@ -35,6 +38,8 @@ func (o *loggedOwner) Code(c *codec.Coder) {
 func (p *ShardPlans) Code(c *codec.Coder) {
 	codec.Uint(c, &p.Version)
 	codec.Slice(c, &p.owners)
+	codec.Uint(c, &p.shard)
+	codec.Uint(c, &p.epoch)
 }
 
 // ShardLog is the state of a shard that decides nothing until its plans are merged.
@@ -47,7 +52,8 @@ type ShardLog interface {
 // NewShardPlans returns the plans version in the log of shard, and those of its own ownerships that current lacks.
 func NewShardPlans(current *catalog.Catalog, shard protocol.ShardID, log ShardLog) *ShardPlans {
 	version, ownerships := log.GetLoggedPlans()
-	plans, isServed := &ShardPlans{Version: version}, log.FindServedTenants()
+	plans := &ShardPlans{Version: version, shard: shard, epoch: current.Restore.Epoch}
+	isServed := log.FindServedTenants()
 	for _, tenant := range current.Tenants {
 		ownership := ownerships.Find(tenant.ID)
 		if ownership == nil {
@@ -127,16 +133,27 @@ func (o *loggedOwner) mergeOwners(current *catalog.Catalog) []catalog.Owner {
 	return owners
 }
 
-// IsMerged reports whether the plans of current replace p, and lose none of its owners.
+// IsMerged reports whether the shard may adopt the plans of current.
 func (p *ShardPlans) IsMerged(current *catalog.Catalog) bool {
+	return p.isReplacedBy(current) && !current.IsUnmerged(p.shard)
+}
+
+// isReplacedBy reports whether the plans of current replace p, and lose none of its owners.
+func (p *ShardPlans) isReplacedBy(current *catalog.Catalog) bool {
 	return p.Version < max(current.PlansVersion, 1) &&
 		!slices.ContainsFunc(p.owners, func(logged loggedOwner) bool { return logged.isLost(current) })
 }
 
-// MergeShardPlans makes plans.IsMerged true. It is idempotent.
+// MergeShardPlans makes plans.IsMerged true, unless plans are of another epoch. It is idempotent.
 func MergeShardPlans(plans *ShardPlans) Command {
 	return func(current *catalog.Catalog, change *catalog.Change) error {
-		if plans.IsMerged(current) {
+		if plans.epoch != current.Restore.Epoch {
+			return nil
+		}
+		if current.IsUnmerged(plans.shard) {
+			change.UnmergedShards = []catalog.UnmergedShard{{Shard: plans.shard}}
+		}
+		if plans.isReplacedBy(current) {
 			return nil
 		}
 		change.PlansVersion, change.Plans = max(plans.Version, current.PlansVersion)+1, current.Plans

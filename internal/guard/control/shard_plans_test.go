@@ -211,3 +211,27 @@ func TestRestoreNeverReusesAModelIDOfAShard(t *testing.T) {
 		require.Equal(t, model.ID < 3, model.IsPlaceholder())
 	}
 }
+
+func TestUnmergedShardMayHaveOnlyRequestIDsOfTheLostHistory(t *testing.T) {
+	c := newFullCluster(t, 0)
+	const retention = 2 * time.Hour
+	c.catalog.Settings.RequestIDRetention = retention
+	backup := c.catalog
+	require.NoError(t, c.step(control.StartEpoch(protocol.ShardID(0).Group(), restoredEpoch)))
+	require.Empty(t, c.catalog.UnmergedShards, "the control group has lost nothing")
+
+	c.restoreCatalog(backup)
+	resumedAt := c.catalog.Restore.ResumedAt
+	c.mergePlans(0, backup)
+	require.NoError(t, c.step(control.MergeShardPlans(control.NewShardPlans(backup, 1, shardLog{backup}))))
+	require.NoError(t, c.step(control.AcknowledgeRestore))
+	require.NoError(t, c.step(control.StartEpoch(protocol.ShardID(0).Group(), restoredEpoch+2)))
+	mayHave, lastEmbedded := c.catalog.MayUnmergedShardHaveRequestID, resumedAt.Add(time.Hour).Window()
+	require.True(t, mayHave(1, 0, resumedAt.Add(retention)))
+	require.False(t, mayHave(1, 0, resumedAt.Add(retention+time.Minute)))
+	require.True(t, mayHave(1, lastEmbedded, resumedAt.Add(retention+time.Hour)))
+	require.False(t, mayHave(1, lastEmbedded+1, resumedAt))
+	require.False(t, mayHave(backup.GetLastTenantID()+1, 0, resumedAt))
+	c.mergePlans(1, backup)
+	require.False(t, c.catalog.MayUnmergedShardHaveRequestID(1, 0, resumedAt))
+}

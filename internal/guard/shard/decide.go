@@ -48,6 +48,17 @@ func (d *decider) isDecidable(gateway *ledger.Gateway, attempt *protocol.Attempt
 		len(attempt.RequestID) > 0 && len(attempt.RequestID) <= protocol.MaxRequestIDBytes
 }
 
+// mayHaveRunOnUnmergedShard reports whether only an unmerged shard can tell the attempt from a retry.
+func (d *decider) mayHaveRunOnUnmergedShard(attempt *protocol.Attempt, prior admission.Prior) bool {
+	current := d.step.catalog
+	return len(current.UnmergedShards) > 0 && !attempt.GeneratedID && !isRequestIDTaken(prior) &&
+		current.MayUnmergedShardHaveRequestID(attempt.Tenant, requestid.ParseEmbeddedWindow(attempt.RequestID), d.step.now)
+}
+
+func isRequestIDTaken(prior admission.Prior) bool {
+	return prior.Open != nil || prior.Closed != nil && prior.Closed.IsTaken()
+}
+
 // handleAttempt answers batch.attempts[index].
 func (d *decider) handleAttempt(from *session, batch *Batch, index int) {
 	keyed, archived := &batch.attempts[index], &noEntry
@@ -61,7 +72,7 @@ func (d *decider) handleAttempt(from *session, batch *Batch, index int) {
 		d.repeatDecision(from, attempt, decided, prior)
 		return
 	}
-	if !d.isDecidable(gateway, attempt) {
+	if !d.isDecidable(gateway, attempt) || d.mayHaveRunOnUnmergedShard(attempt, prior) {
 		d.countUnscheduled(batch, index)
 		d.sessions.addUpdate(from, attempt.Handle).State = protocol.StateUndecided
 		return

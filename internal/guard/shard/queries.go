@@ -37,6 +37,10 @@ func (h *queryHandler) handleQuery(from *session, query protocol.Query, prior ad
 	}
 	update := h.sessions.addUpdate(from, query.Handle)
 	switch {
+	case !isRequestIDTaken(prior) &&
+		h.step.catalog.MayUnmergedShardHaveRequestID(query.Key.Tenant(), query.EmbeddedWindow, h.step.now):
+		update.State = protocol.StateUndecided
+		return
 	case prior.Open != nil:
 		h.notifier.describeOpen(update, h.tickets.get(prior.Index))
 	case prior.Closed != nil:

@@ -31,7 +31,7 @@ func (r *redirector) redirectAttempt(to *session, attempt *protocol.Attempt, nex
 
 // redirectQuery adds a redirect to the answer to a query, if another owner may have a later ticket for its request ID.
 func (r *redirector) redirectQuery(update *protocol.Update, query *protocol.Query, prior admission.Prior) {
-	if prior.Open != nil || prior.Closed != nil && prior.Closed.IsTaken() {
+	if isRequestIDTaken(prior) {
 		return
 	}
 	switch route := r.ledger.FindRoute(query.Key.Tenant(), query.OwnerSequence, catalog.NoWindow, query.EmbeddedWindow); {

@@ -23,7 +23,8 @@ const (
 	fencingFormatVersion   = 5 // adds the fencing tokens, Worker.ResultRetention and Worker.Predecessors
 	heldSlotsFormatVersion = 6 // adds HeldSlots, and key IDs of over 32 bits
 	tenantIDsFormatVersion = 7 // adds TenantIDsEpoch
-	latestFormatVersion    = 8 // adds ShardCreations
+	creationsFormatVersion = 8 // adds ShardCreations
+	latestFormatVersion    = 9 // adds UnmergedShards
 )
 
 // Change is one control log entry. Each list holds the new values of the
@@ -72,13 +73,17 @@ type Change struct {
 	TenantIDsEpoch protocol.ClusterEpoch
 	// ShardCreations omits the shards of epoch 0.
 	ShardCreations []ShardCreation
+	// UnmergedShards replace the catalog's entries of the same shards.
+	UnmergedShards []UnmergedShard
 }
 
 // Code implements codec.Codable.
 func (h *Change) Code(c *codec.Coder) {
 	version := uint8(formatVersion)
-	if len(h.ShardCreations) > 0 {
+	if len(h.UnmergedShards) > 0 {
 		version = latestFormatVersion
+	} else if len(h.ShardCreations) > 0 {
+		version = creationsFormatVersion
 	} else if h.TenantIDsEpoch != 0 {
 		version = tenantIDsFormatVersion
 	} else if len(h.HeldSlots) > 0 || h.getMaxKeyID() > math.MaxUint32 {
@@ -156,10 +161,15 @@ func (h *Change) Code(c *codec.Coder) {
 	} else if c.IsDecoding() {
 		h.TenantIDsEpoch = 0
 	}
-	if version >= latestFormatVersion {
+	if version >= creationsFormatVersion {
 		codec.Slice(c, &h.ShardCreations)
 	} else if c.IsDecoding() {
 		h.ShardCreations = nil
+	}
+	if version >= latestFormatVersion {
+		codec.Slice(c, &h.UnmergedShards)
+	} else if c.IsDecoding() {
+		h.UnmergedShards = nil
 	}
 }
 
@@ -197,6 +207,7 @@ type Catalog struct {
 	FencingTokens    FencingTokens
 	SubjectTokens    SubjectTokens
 	ShardCreations   []ShardCreation
+	UnmergedShards   []UnmergedShard
 	// ChecksReservations never returns to false.
 	ChecksReservations bool
 	// TenantIDsEpoch is the last epoch in which Tenants was found to have the tenant IDs of every shard.
@@ -252,6 +263,7 @@ func (c *Catalog) ApplyReusingWorkers(change *Change) *Catalog {
 	next.Ownerships = merge(c.Ownerships, change.Ownerships, func(o *Ownership) uint64 { return uint64(o.Tenant) })
 	next.ShardCreations = merge(c.ShardCreations, change.ShardCreations,
 		func(s *ShardCreation) uint64 { return uint64(s.Shard) })
+	next.UnmergedShards = applyUnmergedShards(c.UnmergedShards, change.UnmergedShards)
 	if len(change.RemovedWorkers) > 0 {
 		next.Workers = slices.DeleteFunc(next.Workers, func(worker Worker) bool {
 			_, removed := slices.BinarySearch(change.RemovedWorkers, worker.ID)
@@ -314,6 +326,7 @@ func (c *Catalog) Snapshot() *Change {
 		SubjectTokens:      c.SubjectTokens,
 		TenantIDsEpoch:     c.TenantIDsEpoch,
 		ShardCreations:     c.ShardCreations,
+		UnmergedShards:     c.UnmergedShards,
 	}
 }
 

@@ -40,3 +40,19 @@ func TestFormat7HasNoShardCreations(t *testing.T) {
 	require.EqualValues(t, 3, decoded.TenantIDsEpoch)
 	require.Empty(t, decoded.ShardCreations)
 }
+
+func TestFormat8HasNoUnmergedShards(t *testing.T) {
+	stored := append(append([]byte{8}, make([]byte, 31)...), 1, 1, 3)
+	creations := []catalog.ShardCreation{{Shard: 1, Epoch: 3}}
+	require.Equal(t, stored, codec.Append(nil, &catalog.Change{ShardCreations: creations}))
+
+	unmerged := []catalog.UnmergedShard{{Shard: 1, ResumedAt: 5, LastTenantID: 2}}
+	encoded := codec.Append(nil, new(catalog.Catalog).Apply(&catalog.Change{UnmergedShards: unmerged}).Snapshot())
+	require.EqualValues(t, 9, encoded[0])
+	var decoded catalog.Change
+	require.NoError(t, codec.Decode(encoded, &decoded))
+	require.Equal(t, unmerged, decoded.UnmergedShards)
+	require.NoError(t, codec.Decode(stored, &decoded))
+	require.Equal(t, creations, decoded.ShardCreations)
+	require.Empty(t, decoded.UnmergedShards)
+}

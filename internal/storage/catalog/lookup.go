@@ -23,6 +23,14 @@ func (c *Catalog) GetShard(id protocol.ShardID) *Shard { return getByID(c.Shards
 // GetTenant returns the tenant, deleted or not, or nil.
 func (c *Catalog) GetTenant(id protocol.TenantID) *Tenant { return getByID(c.Tenants, uint64(id)) }
 
+// GetLastTenantID returns the highest tenant ID, or 0.
+func (c *Catalog) GetLastTenantID() protocol.TenantID {
+	if len(c.Tenants) == 0 {
+		return 0
+	}
+	return c.Tenants[len(c.Tenants)-1].ID
+}
+
 // GetModel returns the model, or nil.
 func (c *Catalog) GetModel(id protocol.ModelID) *Model { return getByID(c.Models, uint64(id)) }
 
