@@ -89,6 +89,13 @@ func TestAlertRules(t *testing.T) {
 	}
 }
 
+func TestPartitionedShardMajorityRaisesACriticalAlert(t *testing.T) {
+	promtool := testenv.RequireProgram(t, "promtool")
+	command := exec.CommandContext(t.Context(), promtool, "test", "rules", "testdata/partitioned_majority.yaml")
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+}
+
 func TestEveryAlertHasARunbookAndATest(t *testing.T) {
 	runbooks := string(readFile(t, "../docs/runbooks.md"))
 	tests := string(readFile(t, "prometheus/alerts_test.yaml"))

@@ -19,3 +19,20 @@ tests:
       - expr: group(ALERTS{alertstate="firing",severity="critical"})
         eval_time: 30m
         exp_samples: [{labels: '{}', value: 1}]
+  - name: an impaired minority raises no critical alert
+    interval: 1m
+    input_series:
+      # Guard a of shard-1 is partitioned from all nodes.
+      - {series: 'floorguard_has_leader{group="shard-1",instance="a"}', values: 0x9}
+      - {series: 'floorguard_has_leader{group="shard-1",instance="b"}', values: 1x9}
+      - {series: 'floorguard_reachable_replicas{group="shard-1",instance="b"}', values: 2x9}
+      # Guard d of shard-2 reaches only the control group.
+      - {series: 'floorguard_has_leader{group="shard-2",instance="d"}', values: 0x9}
+      - {series: 'floorguard_reachable_replicas{group="shard-2",instance="d"}', values: 1x9}
+      - {series: 'floorguard_has_leader{group="shard-2",instance="e"}', values: 1x9}
+      - {series: 'floorguard_reachable_replicas{group="shard-2",instance="e"}', values: 2x9}
+      # The only guard of shard-3 was scraped during a failover of the control group.
+      - {series: 'floorguard_has_leader{group="shard-3",instance="f"}', values: 1x9}
+      - {series: 'floorguard_reachable_replicas{group="shard-3",instance="b"}', values: 1x9}
+    promql_expr_test:
+      - {expr: 'group(ALERTS{severity="critical"})', eval_time: 9m}
