@@ -8,25 +8,48 @@ import (
 	"syscall"
 )
 
-// WriteWithDirectoryOwner is Write for a directory that can belong to another user. See InheritOwner.
+// WriteWithDirectoryOwner is Write for a directory that other users write to. It applies InheritOwner.
+// A file that would still belong to root keeps the owner of the file that it replaces.
 func WriteWithDirectoryOwner(path string, data []byte, mode fs.FileMode) error {
-	return WriteFunc(path, mode, func(file io.Writer) error {
+	return WriteFunc(path, mode, func(writer io.Writer) error {
+		file := writer.(*os.File)
 		if _, err := file.Write(data); err != nil {
 			return err
 		}
-		return InheritOwner(file.(*os.File).Fd(), filepath.Dir(path))
+		if err := InheritOwner(file.Fd(), filepath.Dir(path)); err != nil {
+			return err
+		}
+		created, err := file.Stat()
+		if err != nil || getOwnerID(created) != 0 || os.Geteuid() != 0 {
+			return err
+		}
+		if replaced, err := os.Lstat(path); err == nil && replaced.Mode().IsRegular() && getOwnerID(replaced) != 0 {
+			return file.Chown(getOwnerID(replaced), -1)
+		}
+		return nil
 	})
 }
 
-// InheritOwner gives the new file at descriptor the owner and group of directory, if root created it for another user.
+func getOwnerID(info fs.FileInfo) int { return int(info.Sys().(*syscall.Stat_t).Uid) }
+
+// InheritOwner keeps the new file at descriptor usable for the writers of directory, if root created it. The file gets
+// the owner and group of directory. If that owner is root and the group can write, the group gets the owner's permissions.
 func InheritOwner(descriptor uintptr, directory string) error {
 	info, err := os.Stat(directory)
 	if err != nil {
 		return err
 	}
 	owner := info.Sys().(*syscall.Stat_t)
-	if os.Geteuid() != 0 || owner.Uid == 0 {
+	if os.Geteuid() != 0 || owner.Uid == 0 && info.Mode()&syscall.S_IWGRP == 0 {
 		return nil
 	}
-	return os.NewSyscallError("fchown", syscall.Fchown(int(descriptor), int(owner.Uid), int(owner.Gid)))
+	if err := syscall.Fchown(int(descriptor), int(owner.Uid), int(owner.Gid)); err != nil || owner.Uid != 0 {
+		return os.NewSyscallError("fchown", err)
+	}
+	var status syscall.Stat_t
+	if err := syscall.Fstat(int(descriptor), &status); err != nil {
+		return os.NewSyscallError("fstat", err)
+	}
+	mode := fs.FileMode(status.Mode &^ syscall.S_IFMT)
+	return os.NewSyscallError("fchmod", syscall.Fchmod(int(descriptor), uint32(mode|mode&syscall.S_IRWXU>>3)))
 }

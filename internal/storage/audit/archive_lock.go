@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -20,6 +21,7 @@ import (
 const (
 	archiveLockName   = "archive.lock"
 	lockRetryInterval = 20 * time.Millisecond
+	lockWarningDelay  = 2 * time.Second
 )
 
 // lockArchive waits until no other process writes to archiveDirectory. Closing the result releases the lock.
@@ -31,6 +33,11 @@ func lockArchive(ctx context.Context, archiveDirectory string) (io.Closer, error
 	if err != nil {
 		return nil, err
 	}
+	warning := time.AfterFunc(lockWarningDelay, func() {
+		slog.Warn("waiting for another 'audit archive' to release its lock; if it is paused, resume or stop it",
+			"path", file.Name())
+	})
+	defer warning.Stop()
 	for {
 		err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
 		if err == nil || errors.Is(err, errors.ErrUnsupported) { // A file system without locks allows only one writer.

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/storage/audit/audittest"
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 const ownerID = 65534
@@ -75,19 +74,50 @@ func TestArchiveByRootKeepsTheOwnerOfTheArchive(t *testing.T) {
 }
 
 func TestArchiveByRootKeepsAGroupWritableArchiveReadable(t *testing.T) {
-	const reason = "the archive's group cannot read the control tail"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		data, archive := writeDataDirectoryAsRoot(t), t.TempDir()
-		setTreeOwner(t, archive)
-		require.NoError(t, os.Chown(archive, 0, ownerID))
-		require.NoError(t, os.Chmod(archive, fs.ModeSetgid|0o770))
-
+	data := writeDataDirectoryAsRoot(t)
+	for _, mode := range []fs.FileMode{fs.ModeSetgid | 0o770, 0o770} {
+		archive := createArchiveOfRoot(t, mode)
 		_, err := Archive(t.Context(), data, archive)
 		require.NoError(t, err)
-		info, err := os.Stat(filepath.Join(archive, controlTailName))
+		require.FileExists(t, filepath.Join(archive, controlTailName))
+		require.NoError(t, filepath.Walk(archive, func(path string, info fs.FileInfo, err error) error {
+			require.NoError(t, err)
+			assert.EqualValues(t, ownerID, info.Sys().(*syscall.Stat_t).Gid, path)
+			assert.Equal(t, info.Mode()&0o700>>3, info.Mode()&0o070, path)
+			return nil
+		}))
+	}
+}
+
+// createArchiveOfRoot returns an empty directory of root and the group ownerID.
+func createArchiveOfRoot(t *testing.T, mode fs.FileMode) string {
+	t.Helper()
+	archive := t.TempDir()
+	setTreeOwner(t, archive)
+	require.NoError(t, os.Chown(archive, 0, ownerID))
+	require.NoError(t, os.Chmod(archive, mode))
+	return archive
+}
+
+func TestArchiveByRootGrantsNothingToAReadOnlyGroup(t *testing.T) {
+	data, archive := writeDataDirectoryAsRoot(t), createArchiveOfRoot(t, 0o750)
+	_, err := Archive(t.Context(), data, archive)
+	require.NoError(t, err)
+	for _, name := range []string{controlTailName, archiveLockName, "shard-0"} {
+		info, err := os.Stat(filepath.Join(archive, name))
 		require.NoError(t, err)
-		owner := info.Sys().(*syscall.Stat_t)
-		require.True(t, owner.Gid == ownerID && info.Mode()&0o040 != 0,
-			"%s: owner %d:%d, mode %s", reason, owner.Uid, owner.Gid, info.Mode())
-	})
+		assert.Zero(t, info.Mode()&0o077, name)
+	}
+}
+
+func TestArchiveByRootKeepsTheOwnerOfAReplacedFile(t *testing.T) {
+	data, archive := writeDataDirectoryAsRoot(t), createArchiveOfRoot(t, fs.ModeSticky|0o777)
+	path := filepath.Join(archive, controlTailName)
+	_, err := Archive(t.Context(), data, archive)
+	require.NoError(t, err)
+	require.NoError(t, os.Chown(path, ownerID, ownerID))
+
+	_, err = Archive(t.Context(), data, archive)
+	require.NoError(t, err)
+	assertTreeOwner(t, path)
 }
