@@ -37,6 +37,7 @@ func (l *Log) Export(ctx context.Context, query Query, output io.Writer) error {
 }
 
 // HasLostData reports whether a restore may have lost records in the range of query, after its cursor.
+// It fails if a lost range of the control log may hide such a restore.
 func (l *Log) HasLostData(query Query) (bool, error) {
 	selected, err := l.resolveQuery(query)
 	after, cursorError := parseCursor(query.After)
@@ -48,7 +49,14 @@ func (l *Log) HasLostData(query Query) (bool, error) {
 			selected.from = max(selected.from, change.Time)
 		}
 	}
-	return l.control.hasLossBetween(selected.from, selected.to), nil
+	if l.control.hasLossBetween(selected.from, selected.to) {
+		return true, nil
+	}
+	shards, err := l.selectShards(selected.tenant)
+	if err != nil {
+		return false, err
+	}
+	return false, l.checkHiddenRestore(shards)
 }
 
 // lineWriter appends the records of one entry. It avoids reflection, which would

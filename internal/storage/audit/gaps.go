@@ -40,17 +40,17 @@ func (l *Log) checkControlGap(end protocol.Time) error {
 	return fmt.Errorf("%s of the control log are lost: pass an --archive that has them%s", gap, hint)
 }
 
-// checkHiddenRestore fails if the control history ends at a gap, unless the scan's groups were never restored. A
+// checkHiddenRestore fails if the control history ends at a gap, unless it and shards were never restored. A
 // restore in or after the gap can have lost entries of any earlier time, because a shard's backup can be of any age.
-func (s *scan) checkHiddenRestore() error {
-	gap := s.log.control.followingGap
+func (l *Log) checkHiddenRestore(shards []protocol.ShardID) error {
+	gap := l.control.followingGap
 	if gap == nil {
 		return nil
 	}
-	directories, _ := s.log.sources[0].(Directories)
+	directories, _ := l.sources[0].(Directories)
 	mayBeRestored := func(shard protocol.ShardID) bool { return !directories.endsInFirstEpoch(shard.Group()) }
-	if len(s.log.sources) == 1 && directories.endsInFirstEpoch(protocol.ControlGroup) &&
-		!slices.ContainsFunc(s.shards, mayBeRestored) {
+	if len(l.sources) == 1 && directories.endsInFirstEpoch(protocol.ControlGroup) &&
+		!slices.ContainsFunc(shards, mayBeRestored) {
 		return nil
 	}
 	return fmt.Errorf("%s of the control log are lost, and may hide a restore that affects the range: "+

@@ -199,6 +199,8 @@ func TestLostControlSegmentHidesNoRestoreFromAnEarlierPeriod(t *testing.T) {
 			}
 			_, err = log.ComputeReport(t.Context(), query)
 			require.ErrorContains(t, err, "may hide a restore")
+			_, err = log.HasLostData(query)
+			require.ErrorContains(t, err, "may hide a restore")
 		}
 	}
 }

@@ -80,7 +80,7 @@ func (s *scan) describePeriod(ctx context.Context, query Query, openCount int64)
 	// A ticket that was open at the backup gets a second outcome after the restore.
 	lostData := s.log.control.hasLossBetween(s.from-decisionLead, max(s.to+decisionDelay, s.lastOutcomeTime))
 	if !lostData {
-		if err := s.checkHiddenRestore(); err != nil {
+		if err := s.log.checkHiddenRestore(s.shards); err != nil {
 			return Period{}, err
 		}
 	}
