@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
@@ -19,7 +20,6 @@ import (
 	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/storage/audit"
 	"github.com/floorguard/floorguard/internal/storage/requestid"
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 // rollBackPastMove rolls the control voters back to before acme moved to shard-1, and leaves that shard's host
@@ -130,13 +130,14 @@ func TestShardEntersAnEpochThroughARelay(t *testing.T) {
 
 func TestReplayAcceptsThePlansThatAControlRollbackHasLost(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "plans version", func(t *testing.T) {
-		c, host, _ := rollBackPastMove(t)
-		c.startGuards(host)
-		c.waitUntilNodesAreReady()
-		c.requireSuccess("restore", "acknowledge")
-		c.requireSuccess("audit", "replay")
-	})
+	c, host, tickets := rollBackPastMove(t)
+	c.startGuards(host)
+	c.waitUntilNodesAreReady()
+	c.requireSuccess("restore", "acknowledge")
+	var replay audit.Replay
+	require.NoError(t, json.Unmarshal([]byte(c.requireSuccess("audit", "replay", "--json")), &replay))
+	require.Positive(t, replay.UnverifiedPlans)
+	require.GreaterOrEqual(t, replay.UnverifiedDecisions, uint64(len(tickets)))
 }
 
 func TestRetryOfASkippedShardsRequestDoesNotRunAgain(t *testing.T) {

@@ -128,6 +128,11 @@ shards, request IDs, outcomes and bills. The exit status is 1 if an invariant is
 		); err != nil {
 			return err
 		}
+		if replay.UnverifiedPlans+replay.UnverifiedDecisions > 0 {
+			command.PrintErrf("no violation found, but a restore has lost the control entries needed to verify "+
+				"%d plans and the shard or lease of %d decisions\n", replay.UnverifiedPlans, replay.UnverifiedDecisions)
+			return nil
+		}
 		command.PrintErrln("all invariants hold")
 		return nil
 	}

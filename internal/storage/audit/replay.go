@@ -31,6 +31,10 @@ type Replay struct {
 	// Violations describes the first of the ViolationCount violations.
 	ViolationCount int      `json:"violation_count"`
 	Violations     []string `json:"violations"`
+	// UnverifiedPlans counts the shards' plans records of which a restore has lost the control log's version.
+	// UnverifiedDecisions counts the decisions whose lease or shard is unknown for that reason.
+	UnverifiedPlans     uint64 `json:"unverified_plans"`
+	UnverifiedDecisions uint64 `json:"unverified_decisions"`
 }
 
 // ShardReplay is one shard's rebuilt ledger.
@@ -59,6 +63,7 @@ func (r *Replay) Err() error {
 type replayer struct {
 	log        *Log
 	versions   planVersions
+	rollbacks  controlRollbacks
 	crossShard *crossShardCheck
 
 	mutex                 sync.Mutex // protects the fields below
@@ -94,7 +99,7 @@ func (l *Log) Replay(ctx context.Context) (_ *Replay, err error) {
 		return nil, err
 	}
 	r := &replayer{log: l, result: Replay{Violations: []string{}}}
-	r.versions = r.checkControl()
+	r.versions, r.rollbacks = r.checkControl(), l.control.listRollbacks()
 	r.crossShard, err = newCrossShardCheck(r)
 	if err != nil {
 		return nil, err
@@ -125,6 +130,8 @@ func (l *Log) Replay(ctx context.Context) (_ *Replay, err error) {
 	sums, uses := bills{}, []planUse(nil)
 	for _, shard := range shards {
 		r.result.Shards, uses = append(r.result.Shards, shard.ShardReplay), append(uses, shard.uses...)
+		r.result.UnverifiedPlans += shard.unverifiedPlans
+		r.result.UnverifiedDecisions += shard.unverifiedDecisions
 		for _, account := range shard.ledger.GetAccounts() {
 			for class, sum := range account.Usage {
 				sums.getOrCreate(account.Tenant, account.Model, protocol.Class(class)).Merge(sum)
@@ -147,6 +154,11 @@ type shardReplayer struct {
 	uses    []planUse
 	// leaseLimit is the latest lease that the control group can have given on the ledger's plans.
 	leaseLimit protocol.Time
+	// epoch is that of the latest entry.
+	epoch protocol.ClusterEpoch
+	// hasLostPlans is set while the ledger's plans are of a version that the control log has lost.
+	hasLostPlans                         bool
+	unverifiedPlans, unverifiedDecisions uint64
 }
 
 func (s *shardReplayer) run(ctx context.Context, segments []Segment) (err error) {
@@ -188,6 +200,9 @@ func (s *shardReplayer) applyEntry(next wal.Entry) error {
 		!isNextID(uint64(s.ledger.LastAssignment), uint64(header.LastAssignment)) {
 		s.reportViolation(s.Shard.Group(), "entry %d: header %+v does not follow %+v", next.Index, header, s.ledger.Position)
 	}
+	if header.LastDecision > s.ledger.LastDecision { // It is the base of an epoch.
+		s.epoch = protocol.GetTermEpoch(uint64(header.LastDecision))
+	}
 	s.ledger.Begin(header)
 	for records := s.decoder.NextBatch(); len(records) > 0; records = s.decoder.NextBatch() {
 		s.ledger.Prefetch(records)
@@ -218,21 +233,7 @@ func (s *shardReplayer) checkRecord(applied record.Record) error {
 		} else {
 			s.Refused++
 		}
-		latest := s.log.control.catalog
-		tenant := latest.GetTenant(applied.Attempt.Tenant)
-		if tenant == nil || !latest.HasOwner(tenant, s.Shard, catalog.OwnerExpired) {
-			return fmt.Errorf("tenant %d is not of this shard", applied.Attempt.Tenant)
-		}
-		if len(s.uses) > 0 {
-			s.uses[len(s.uses)-1].last = s.ledger.Time
-			if s.ledger.Time > s.leaseLimit {
-				return fmt.Errorf(
-					"plans version %d is in use after its lease ended at %s",
-					s.ledger.PlansVersion,
-					formatTime(s.leaseLimit),
-				)
-			}
-		}
+		return s.checkDecision(applied.Attempt.Tenant)
 	case *record.Outcome:
 		if applied.Outcome.Cause == protocol.CodeNone {
 			s.Completed++
@@ -240,9 +241,41 @@ func (s *shardReplayer) checkRecord(applied record.Record) error {
 			s.Failed++
 		}
 	case *record.Plans:
+		rollback, found := s.rollbacks.findRollback(s.epoch, s.ledger.Time)
+		if s.hasLostPlans = found && applied.Version > rollback.lastPlansVersion; s.hasLostPlans {
+			s.unverifiedPlans++
+			return nil
+		}
 		s.uses = append(s.uses, planUse{shard: s.Shard, version: applied.Version, first: s.ledger.Time})
 		s.leaseLimit = s.versions.getLeaseLimit(applied.Version)
 		return s.checkShardPlans(s.Shard, applied)
+	}
+	return nil
+}
+
+// checkDecision checks that the shard owns the tenant with id, and has a lease on its plans.
+func (s *shardReplayer) checkDecision(id protocol.TenantID) error {
+	if s.hasLostPlans {
+		s.unverifiedDecisions++
+		return nil
+	}
+	latest := s.log.control.catalog
+	if tenant := latest.GetTenant(id); tenant == nil || !latest.HasOwner(tenant, s.Shard, catalog.OwnerExpired) {
+		// A new tenant without a contract changes no plans.
+		if rollback, found := s.rollbacks.findRollback(s.epoch, s.ledger.Time); !found || id <= rollback.lastTenant {
+			return fmt.Errorf("tenant %d is not of this shard", id)
+		}
+		s.unverifiedDecisions++
+	}
+	if len(s.uses) > 0 {
+		s.uses[len(s.uses)-1].last = s.ledger.Time
+		if s.ledger.Time > s.leaseLimit {
+			return fmt.Errorf(
+				"plans version %d is in use after its lease ended at %s",
+				s.ledger.PlansVersion,
+				formatTime(s.leaseLimit),
+			)
+		}
 	}
 	return nil
 }
