@@ -33,7 +33,7 @@ func WriteWithDirectoryOwner(path string, data []byte, mode fs.FileMode) error {
 func getOwnerID(info fs.FileInfo) int { return int(info.Sys().(*syscall.Stat_t).Uid) }
 
 // InheritOwner keeps the new file at descriptor usable for the writers of directory, if root created it. The file gets
-// the owner and group of directory. If that owner is root and the group can write, the group gets the owner's permissions.
+// the owner and group of directory. If that owner is root, a group that can write gets the owner's permissions.
 func InheritOwner(descriptor uintptr, directory string) error {
 	info, err := os.Stat(directory)
 	if err != nil {

@@ -42,12 +42,12 @@ func TestBlockedArchiverNamesTheLockAndThenContinues(t *testing.T) {
 	data, archive := writeSegmentPerTicket(t), t.TempDir()
 	lock, err := os.Create(filepath.Join(archive, "archive.lock"))
 	require.NoError(t, err)
-	defer lock.Close()
+	t.Cleanup(func() { _ = lock.Close() })
 	require.NoError(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_EX))
 	reader, writer, err := os.Pipe()
 	require.NoError(t, err)
-	defer reader.Close()
-	defer writer.Close()
+	t.Cleanup(func() { _ = reader.Close() })
+	t.Cleanup(func() { _ = writer.Close() })
 	defer log.SetOutput(log.Writer())
 	log.SetOutput(writer) // The default slog handler writes there.
 
