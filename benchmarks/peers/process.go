@@ -4,12 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"syscall"
 	"time"
+
+	"github.com/floorguard/floorguard/internal/base/tcpport"
 )
 
 const (
@@ -49,7 +50,7 @@ func (s server) kill() {
 // of a server that is down.
 func allocatePorts(count int) (ports []string, err error) {
 	for port := 10_000 + rand.IntN(20_000); port < 32_768 && len(ports) < count; port++ {
-		if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err == nil && listener.Close() == nil {
+		if tcpport.CanListen(fmt.Sprint("127.0.0.1:", port)) {
 			ports = append(ports, fmt.Sprint(port))
 		}
 	}

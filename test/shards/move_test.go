@@ -3,7 +3,9 @@ package shards_test
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -170,7 +172,26 @@ func TestKeylessAndTimestampedRequestsOutliveTheFormerShard(t *testing.T) {
 	require.Equal(t, http.StatusAccepted, c.submitAsync(tenant, uuid.Must(uuid.NewV7()).String(), shortTokens).statusCode)
 }
 
+// getAppliedIndex returns the index of the last entry of the shard that the guard with that name has applied.
+func (c *cluster) getAppliedIndex(name string, shardID int) uint64 {
+	response, err := http.Get(c.GetFile().FindNode(name).OpsURL + "/metrics")
+	require.NoError(c, err)
+	defer func() { _ = response.Body.Close() }()
+	metrics, err := io.ReadAll(response.Body)
+	require.NoError(c, err)
+	_, value, _ := strings.Cut(string(metrics), fmt.Sprintf(`raft_applied_index{group="shard-%d"} `, shardID))
+	var index float64
+	_, err = fmt.Sscan(value, &index)
+	require.NoError(c, err)
+	return uint64(index)
+}
+
 func TestOneReplicaOfAFormerShardRedirectsOnlyUnknownKeys(t *testing.T) {
+	t.Run("leader", func(t *testing.T) { checkRedirectsOfOneReplica(t, true) })
+	t.Run("follower", func(t *testing.T) { checkRedirectsOfOneReplica(t, false) })
+}
+
+func checkRedirectsOfOneReplica(t *testing.T, isLeader bool) {
 	c := startCluster(t, 9, 3, 2)
 	tenant := c.applyFloors(10)[0]
 	status := c.waitForStatus(isHealthy)
@@ -180,7 +201,17 @@ func TestOneReplicaOfAFormerShardRedirectsOnlyUnknownKeys(t *testing.T) {
 	original := c.submitAsync(tenant, "old", shortTokens)
 	require.Equal(t, http.StatusAccepted, original.statusCode)
 	require.NoError(t, c.admin.MoveTenant(t.Context(), tenant, target.ID))
-	survivor := c.waitForStatus(isHealthy).Shards[former.ID].Leader // It has applied the move.
+	leader := c.waitForStatus(isHealthy).Shards[former.ID].Leader // It has applied the move.
+	survivor := former.Replicas[slices.IndexFunc(former.Replicas, func(replica admin.ReplicaStatus) bool {
+		return (replica.Name == leader) == isLeader
+	})].Name
+	moveIndex := c.getAppliedIndex(leader, former.ID)
+	require.Eventually(
+		t,
+		func() bool { return c.getAppliedIndex(survivor, former.ID) >= moveIndex },
+		waitTimeout,
+		pollInterval,
+	)
 	var killed []string
 	for _, replica := range former.Replicas {
 		if replica.Name != survivor {
