@@ -1,4 +1,4 @@
-# Empty groups in sequence stalled llama.cpp (partly open)
+# Empty groups in sequence stalled llama.cpp
 
 - **Found by** an independent tester (a model) of model servers.
 - **Symptom.** One best-effort request with 2,000 copies of `()` within `^(.?){100}$` gave a contracted tenant timeouts and 503.
@@ -6,4 +6,4 @@
 - **Fix.** A pattern with over 10 terms without a character, such as `()` or `a{0}`, gets 400. The tester's script now gets only 200 for the contracted tenant.
 - **Cost.** Such a pattern is refused even without a repetition around those terms.
 - **Test.** `TestPatternWithManyEmptyTermsIsRefused`.
-- **Open.** Found while fixing this: nested groups have a similar cost. With 30 groups around `.?`, the same repetition takes 1.8 s on llama.cpp, and up to 64 levels are accepted. No fix was built. Expected to fail: `TestRepetitionOfDeeplyNestedGroupsIsRefused`.
+- **Later.** Found while fixing this: nested groups have a similar cost. With 30 groups around `.?`, the same repetition takes 1.8 s on llama.cpp. That is [now refused](bug-pattern-check-omitted-steps.md).

@@ -17,7 +17,11 @@ const (
 	builtInRuleBytes = 2048
 	// ruleSyntaxBytes bounds the fixed text of one rule, and of its use in another.
 	ruleSyntaxBytes = 64
+	// maxCopyCount bounds schemaChecker.copyCount. The server builds a rule for each copy, while no slot generates.
+	maxCopyCount = 2_000_000
 )
+
+var errTooManyCopies = fmt.Errorf("the sum of the schema's lengths and repetition counts exceeds %d", maxCopyCount)
 
 // grammarChecker visits a schema as the converter of llama.cpp and Ollama does: the same keywords, in the same order
 // of precedence, and as many times. It adds an upper bound of the grammar's length to parent.grammarBytes.
@@ -34,7 +38,11 @@ type grammarChecker struct {
 func (s *schemaChecker) checkGrammar() error {
 	checker := grammarChecker{parent: s, visitedReferences: map[string]bool{}}
 	s.grammarBytes += builtInRuleBytes
-	return checker.checkSchema(s.root, 0)
+	err := checker.checkSchema(s.root, 0)
+	if err == nil && s.copyCount > maxCopyCount {
+		return errTooManyCopies
+	}
+	return err
 }
 
 // addGrammarBytes fails once the grammar may exceed the server's limit.
@@ -50,6 +58,22 @@ func (g grammarChecker) addGrammarBytes(byteCount int) error {
 		return fmt.Errorf(`the schema nests over %d levels, or has a recursive "$ref" in "allOf"`, maxConverterDepth)
 	}
 	return nil
+}
+
+// addCopies counts a repetition. The server expands no bound above that of an array's items.
+func (g grammarChecker) addCopies(minimum, maximum float64) {
+	for _, count := range []float64{maximum, minimum} {
+		if count > 0 && count <= maxOllamaRepetitions+1 {
+			g.parent.copyCount += int(count)
+			return
+		}
+	}
+}
+
+func (g grammarChecker) addCopiesOfBounds(schema map[string]any, lowerKeyword, upperKeyword string) {
+	minimum, _ := schema[lowerKeyword].(float64)
+	maximum, _ := schema[upperKeyword].(float64)
+	g.addCopies(minimum, maximum)
 }
 
 // measureRuleName allows for the suffix that makes a name unique, and for a built-in rule's name in its place.
@@ -134,8 +158,12 @@ func (g grammarChecker) checkSchemaOfType(schema map[string]any, schemaType any,
 	case mayBeString && hasKeyword(schema, "pattern"):
 		pattern, _ := schema["pattern"].(string)
 		return g.checkPattern(pattern, nameBytes)
-	case schemaType == "string" && !g.parent.isLlamaCpp:
-		if format, _ := schema["format"].(string); !builtInFormat.MatchString(format) {
+	case schemaType == "string":
+		if format, _ := schema["format"].(string); builtInFormat.MatchString(format) {
+			return nil
+		}
+		g.addCopiesOfBounds(schema, "minLength", "maxLength")
+		if !g.parent.isLlamaCpp {
 			return checkRepetitions(schema, "minLength", "maxLength", maxOllamaRepetitions)
 		}
 	case schemaType == "integer":
@@ -278,6 +306,7 @@ func (g grammarChecker) checkArray(schema map[string]any, nameBytes int) error {
 			return err
 		}
 	}
+	g.addCopiesOfBounds(schema, "minItems", "maxItems")
 	nameBytes += len("-item")
 	g.parent.grammarBytes += measureRuleName(nameBytes)
 	return g.checkSchema(items, nameBytes)
@@ -287,6 +316,16 @@ func (g grammarChecker) checkPattern(pattern string, nameBytes int) error {
 	if !g.parent.isLlamaCpp {
 		if err := checkOllamaPattern(pattern); err != nil {
 			return fmt.Errorf(`the model server cannot process the schema's "pattern" %.100q: %w`, pattern, err)
+		}
+	}
+	for rest := pattern; rest != ""; {
+		token := rest[:max(measurePatternToken(rest), 1)]
+		rest = rest[len(token):]
+		if len(token) > 1 && token[0] == '{' {
+			counts, _ := parseRepetition(token)
+			g.addCopies(float64(counts.minimum), float64(counts.maximum))
+		} else if token == "{" || token == "[" {
+			break // It is unmatched, so the converter reports an error.
 		}
 	}
 	// Each counted repetition has a rule of its own.

@@ -70,3 +70,20 @@ func TestLlamaCppInputIsCheckedByTheLastOfRepeatedKeys(t *testing.T) {
 	_, err := new(Backend).rewriteRequest(&profile{isLlamaCpp: true}, &call{job: new(core.Job)}, []byte(body))
 	require.ErrorContains(t, err, "ignore_eos")
 }
+
+func TestSchemaWithTooManyCopiesIsRefused(t *testing.T) {
+	for _, item := range []string{
+		`{"type":"string","maxLength":1999}`, `{"type":"string","minLength":1999}`, `{"items":{},"maxItems":1999}`,
+		`{"pattern":"^a{1,999}b{1000,}$"}`,
+	} {
+		for _, server := range []*profile{{progress: progressOllama}, {isLlamaCpp: true}} {
+			checkTuple := func(itemCount int) error {
+				body := "{" + formatSchemaField(`{"prefixItems":[`+strings.Repeat(item+",", itemCount)+`{}]}`) + "}"
+				_, err := new(Backend).rewriteRequest(server, &call{job: new(core.Job)}, []byte(body))
+				return err
+			}
+			require.NoError(t, checkTuple(1000), item)
+			require.ErrorIs(t, checkTuple(1001), errTooManyCopies, item)
+		}
+	}
+}

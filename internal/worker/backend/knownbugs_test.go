@@ -210,9 +210,9 @@ func TestLlamaCppGetsAPatternForWordsOfAMinimumLength(t *testing.T) {
 	})
 }
 
-func TestLlamaCppGetsAWordListWithAShorthandClass(t *testing.T) {
+func TestLlamaCppGetsAWordListWithEscapedPunctuation(t *testing.T) {
 	knownbug.ExpectFailure(t, errAmbiguousPattern.Error(), func(t *testing.T) {
-		for _, pattern := range []string{`^(\S{1,30}\s?){1,100}$`, `^(\w{1,30}\s?){1,100}$`} {
+		for _, pattern := range []string{`^([a-z0-9\-]{1,63}\.?){1,127}$`, `^([a-z]{1,30}\/?){1,100}$`} {
 			checker := schemaChecker{isLlamaCpp: true}
 			assert.NoError(t, checker.checkPattern(rewritePattern(pattern)), pattern)
 		}
@@ -221,26 +221,9 @@ func TestLlamaCppGetsAWordListWithAShorthandClass(t *testing.T) {
 
 func TestLlamaCppGeneratesOneHundredWordsOfAShorthandClass(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, errAmbiguousPattern.Error(), func(t *testing.T) {
+	knownbug.ExpectFailure(t, schemaMismatchReason, func(t *testing.T) {
 		config, _ := startLlamaServer(t)
 		checkWordListOutput(t, startFixture(t, config, 2, time.Second), `^A: (?:\w{1,30},?){0,100}[.]?$`)
-	})
-}
-
-func TestOllamaGetsAPatternWithNestedOptionalTerms(t *testing.T) {
-	knownbug.ExpectFailure(t, errAmbiguousPattern.Error(), func(t *testing.T) {
-		for _, pattern := range emptyPathPatterns {
-			assert.NoError(t, new(schemaChecker).checkPattern(rewritePattern(pattern)))
-		}
-	})
-}
-
-func TestRepetitionOfDeeplyNestedGroupsIsRefused(t *testing.T) {
-	const reason = "a pattern that slows every slot of the server is accepted"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		checker := schemaChecker{isLlamaCpp: true}
-		pattern := "^" + strings.Repeat("(", 30) + ".?" + strings.Repeat(")", 30) + "{100}$"
-		require.Error(t, checker.checkPattern(rewritePattern(pattern)), reason)
 	})
 }
 

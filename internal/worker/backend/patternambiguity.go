@@ -61,18 +61,42 @@ type patternTerm struct {
 	ambiguousCount int64
 	// emptyTermCount counts the parts without a character as they are written, with no repetition expanded.
 	emptyTermCount int
+	// distinctSteps counts a step once for each character that leads to it, as llama.cpp takes it.
+	// pathSteps counts it for each path, as Ollama does.
+	distinctSteps, pathSteps stepCounts
 }
 
 func newCharacterTerm(set characterSet) patternTerm {
 	term := patternTerm{characters: set, firstCharacters: set, firstCount: 1, lastCount: 1, activeLastCount: 1}
+	term.distinctSteps = stepCounts{exitCount: 1, activeExitCount: 1, entryCount: 1}
+	term.pathSteps = term.distinctSteps
 	return term.saturateCounts()
 }
 
 func newEmptyTerm() patternTerm {
-	return patternTerm{emptyPaths: emptyPaths{matchCount: 1}}.saturateCounts()
+	steps := stepCounts{matchCount: 1}
+	return patternTerm{emptyPaths: emptyPaths{matchCount: 1}, distinctSteps: steps, pathSteps: steps}.saturateCounts()
 }
 
 func (t patternTerm) matchesEmptyText() bool { return t.emptyPaths.matchCount > 0 }
+
+// checkAmbiguity takes the term of a whole pattern, of patternBytes.
+func (t patternTerm) checkAmbiguity(patternBytes int, isLlamaCpp bool) error {
+	emptyPathLimit := int64(maxEmptyPaths)
+	if patternBytes <= maxShortPatternBytes && (isLlamaCpp || t.pathSteps.getTotalCount() <= maxOllamaSteps) {
+		emptyPathLimit = maxShortPatternEmptyPaths
+	}
+	switch {
+	case t.ambiguousCount > maxAmbiguousTransitions, t.emptyPaths.maxCount > emptyPathLimit:
+		return errAmbiguousPattern
+	case t.emptyTermCount > maxEmptyTerms:
+		return errTooManyEmptyTerms
+	case t.distinctSteps.ambiguousCount > maxAmbiguousSteps,
+		!isLlamaCpp && t.pathSteps.ambiguousCount+t.pathSteps.activeExitCount > maxOllamaSteps:
+		return errAmbiguousPattern
+	}
+	return nil
+}
 
 // countIfEmpty includes t itself in emptyTermCount if it has no character.
 func (t patternTerm) countIfEmpty() patternTerm {
@@ -87,11 +111,15 @@ func (t patternTerm) saturateCounts() patternTerm {
 	t.transitionCount, t.ambiguousCount = min(t.transitionCount, maxTermCount), min(t.ambiguousCount, maxTermCount)
 	t.activeLastCount = min(t.activeLastCount, maxTermCount)
 	t.emptyPaths = t.emptyPaths.clampCounts()
+	t.distinctSteps, t.pathSteps = t.distinctSteps.saturateCounts(), t.pathSteps.saturateCounts()
+	t.distinctSteps.matchCount = min(t.distinctSteps.matchCount, 1)
+	t.distinctSteps.exitCount, t.distinctSteps.activeExitCount = float64(t.lastCount), float64(t.activeLastCount)
 	return t
 }
 
 // appendTerm returns the term that matches t and then next.
 func (t patternTerm) appendTerm(next patternTerm) patternTerm {
+	isAmbiguous := t.continuations.overlaps(next.firstCharacters)
 	result := patternTerm{
 		emptyPaths:      t.emptyPaths.appendPaths(next.emptyPaths),
 		characters:      t.characters.unite(next.characters),
@@ -103,6 +131,8 @@ func (t patternTerm) appendTerm(next patternTerm) patternTerm {
 		transitionCount: t.transitionCount + t.lastCount*next.firstCount + next.transitionCount,
 		ambiguousCount:  max(t.ambiguousCount, next.ambiguousCount),
 		emptyTermCount:  t.emptyTermCount + next.emptyTermCount,
+		distinctSteps:   t.distinctSteps.appendSteps(next.distinctSteps, isAmbiguous),
+		pathSteps:       t.pathSteps.appendSteps(next.pathSteps, isAmbiguous),
 	}
 	if t.matchesEmptyText() {
 		result.firstCharacters = t.firstCharacters.unite(next.firstCharacters)
@@ -113,7 +143,7 @@ func (t patternTerm) appendTerm(next patternTerm) patternTerm {
 		result.lastCount += t.lastCount
 		result.activeLastCount += t.activeLastCount
 	}
-	if t.continuations.overlaps(next.firstCharacters) {
+	if isAmbiguous {
 		result.continuations = result.characters
 		result.activeLastCount += next.lastCount - next.activeLastCount
 		result.ambiguousCount = t.ambiguousCount + t.activeLastCount*next.firstCount + next.transitionCount
@@ -134,6 +164,8 @@ func (t patternTerm) addAlternative(other patternTerm) patternTerm {
 		transitionCount: t.transitionCount + other.transitionCount,
 		ambiguousCount:  t.ambiguousCount + other.ambiguousCount,
 		emptyTermCount:  t.emptyTermCount + other.emptyTermCount,
+		distinctSteps:   t.distinctSteps.addAlternative(other.distinctSteps),
+		pathSteps:       t.pathSteps.addAlternative(other.pathSteps),
 	}
 	if t.firstCharacters.overlaps(other.firstCharacters) {
 		result.continuations = result.characters
@@ -164,7 +196,10 @@ func (t patternTerm) repeatTerm(counts repetition) patternTerm {
 	}
 	linkCount += loopCount
 	result.transitionCount = copyCount*t.transitionCount + linkCount*t.lastCount*t.firstCount
-	if linkCount > 0 && t.continuations.overlaps(t.firstCharacters) {
+	isAmbiguous := linkCount > 0 && t.continuations.overlaps(t.firstCharacters)
+	result.distinctSteps = t.distinctSteps.repeatSteps(minimum, copyCount, loopCount, isAmbiguous)
+	result.pathSteps = t.pathSteps.repeatSteps(minimum, copyCount, loopCount, isAmbiguous)
+	if isAmbiguous {
 		result.continuations, result.ambiguousCount = t.characters, result.transitionCount
 		result.activeLastCount = result.lastCount
 	} else if copyCount > minimum {

@@ -78,8 +78,8 @@ func TestLimitOfEmptyPathsDependsOnTheServer(t *testing.T) {
 		assert.NoError(t, llamaCpp.checkPattern(rewritePattern(pattern)))
 	}
 	require.NoError(t, ollama.checkPattern(`^([a-z]? ?){0,20}([0-9]? ?){0,20}$`))
-	require.NoError(t, ollama.checkPattern(`^(a?|b?){9}$`))
-	require.ErrorIs(t, ollama.checkPattern(`^(a?|b?){10}$`), errAmbiguousPattern)
+	require.NoError(t, ollama.checkPattern(`^(a?|b?){12}$`))
+	require.ErrorIs(t, ollama.checkPattern(`^(a?|b?){13}$`), errAmbiguousPattern)
 	require.ErrorIs(t, llamaCpp.checkPattern(`^(a?|b?){15}$`), errAmbiguousPattern)
 	require.ErrorIs(t, llamaCpp.checkPattern(`^(a`+strings.Repeat("|", 2000)+`)$`), errAmbiguousPattern)
 }
@@ -91,4 +91,64 @@ func TestPatternWithManyEmptyTermsIsRefused(t *testing.T) {
 			require.ErrorIs(t, checker.checkPattern(`^(.?`+strings.Repeat(term, 2000)+`){100}$`), errTooManyEmptyTerms)
 		}
 	}
+}
+
+func TestOllamaGetsAPatternWithNestedOptionalTerms(t *testing.T) {
+	for _, pattern := range emptyPathPatterns {
+		assert.NoError(t, new(schemaChecker).checkPattern(rewritePattern(pattern)))
+	}
+}
+
+func TestRepetitionOfDeeplyNestedGroupsIsRefused(t *testing.T) {
+	nestTerm := func(term string, depth int) string {
+		return strings.Repeat("(", depth) + term + strings.Repeat(")", depth)
+	}
+	for _, checker := range []schemaChecker{{}, {isLlamaCpp: true}} {
+		for _, term := range []string{nestTerm(".?", 30), "(" + nestTerm(".", 30) + "?)"} {
+			require.ErrorIs(t, checker.checkPattern(rewritePattern("^"+term+"{100}$")), errAmbiguousPattern)
+		}
+		require.NoError(t, checker.checkPattern("^"+nestTerm(".?", 5)+"{100}$"))
+		require.NoError(t, checker.checkPattern("^"+nestTerm(".", 60)+"{1,1999}$"))
+	}
+}
+
+func TestManyAlternativesAfterAnAmbiguousTermAreRefused(t *testing.T) {
+	var numbers []string
+	for number := range 500 {
+		numbers = append(numbers, strconv.Itoa(number))
+	}
+	list := "(" + strings.Join(numbers, "|") + ")"
+	for _, checker := range []schemaChecker{{}, {isLlamaCpp: true}} {
+		require.ErrorIs(t, checker.checkPattern(`^([a-z]*){100}`+list+`$`), errAmbiguousPattern)
+		require.NoError(t, checker.checkPattern(`^[a-z]{0,1000}`+list+`$`))
+		require.NoError(t, checker.checkPattern(`^([a-z]+ ?){1,10}`+list+`$`))
+	}
+	emptyAlternatives := `^(.?){50}(` + strings.Repeat("|", 500) + `)(.?){50}$`
+	require.ErrorIs(t, new(schemaChecker).checkPattern(emptyAlternatives), errAmbiguousPattern)
+}
+
+func formatPatternSchemas(patterns ...string) (schemas []string) {
+	for _, pattern := range patterns {
+		schemas = append(schemas, `{"pattern":`+strconv.Quote(pattern)+`}`)
+	}
+	return schemas
+}
+
+func TestChainOfQuantifiersKeepsLlamaCppLive(t *testing.T) {
+	t.Parallel()
+	checkLlamaServerSchemas(t, formatPatternSchemas(`^a{2}{3}?$`, `^`+strings.Repeat(`a{1}`, 100)+`$`),
+		formatPatternSchemas(`^.`+strings.Repeat(`{1}`, 100_000)+`$`, `^\d`+strings.Repeat(`{1}(?=a)`, 100)+`$`))
+}
+
+// With their grammars, the last three accepted patterns would stall the server before its first token.
+func TestLlamaCppGetsAWordListWithAShorthandClass(t *testing.T) {
+	t.Parallel()
+	const slowTerm = `((((a?){40}){40}){40}){40}`
+	checkLlamaServerSchemas(t, formatPatternSchemas(
+		`^(\S{1,30}\s?){1,100}$`, `^(\w{1,30}\s?){1,100}$`, `^(\w+?\s?)+$`,
+		`^`+slowTerm+`\d$`, `^`+slowTerm+`[^\\\W]$`, `^\D?`+slowTerm+`$`,
+	), formatPatternSchemas(
+		`^`+slowTerm+`\d{0}$`, `^`+slowTerm+`(?=\d)$`, `^`+slowTerm+`\\d$`, `^`+slowTerm+`[\\d]$`,
+		`^`+slowTerm+`[a\-]$`, `^*\d$`, `^\d]$`,
+	))
 }

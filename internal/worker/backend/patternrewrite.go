@@ -127,7 +127,7 @@ func rewritePattern(pattern string) string {
 		previous = token
 	}
 	inner := output.String()
-	if errors.Is(scanPattern(inner, maxEmptyPaths), errAmbiguousPattern) {
+	if errors.Is(scanPattern(inner, false), errAmbiguousPattern) {
 		inner = rewriteWordLists(inner)
 	}
 	return "^" + inner + "$"

@@ -49,7 +49,7 @@ func TestLlamaCppGetsAPatternForOneHundredWords(t *testing.T) {
 func checkWordListOutput(t *testing.T, f *fixture, pattern string) {
 	t.Helper()
 	output := strings.TrimPrefix(generateForPattern(f, pattern, -100, 400), `"`)
-	assert.Regexp(t, regexp.MustCompile(`\{[01],\d+\}`).ReplaceAllString(pattern, "+"), output)
+	assert.Regexp(t, regexp.MustCompile(`\{[01],\d+\}`).ReplaceAllString(pattern, "+"), output, schemaMismatchReason)
 	assert.GreaterOrEqual(t, len(output), 399, pattern)
 }
 

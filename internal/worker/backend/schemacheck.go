@@ -20,12 +20,18 @@ const (
 	// maxReferenceDepth and maxPatternDepth bound the recursion of the server's converter.
 	maxReferenceDepth = 256
 	maxPatternDepth   = 64
+	// maxTermQuantifiers bounds the quantifiers of one term, each of which nests a rule as a group does.
+	maxTermQuantifiers = 4
 	// maxExactInteger bounds the integers that a float64 holds exactly.
 	maxExactInteger = 1 << 53
 )
 
 // unicodeProperty matches a class such as \p{L}. llama.cpp refuses one itself, if it converts the schema at all.
 var unicodeProperty = regexp.MustCompile(`(\\[pP])\{[A-Za-z][A-Za-z_=]*\}`)
+
+// shorthandClass matches a character or a class that has an escape such as \d, which llama.cpp cannot parse.
+// It omits escaped punctuation, because later builds parse "\-".
+var shorthandClass = regexp.MustCompile(`(?s)^(\\.|[^\\])*\\[dDsSwW]`)
 
 // zeroWidthGroup matches the start of a group that consumes no text: a lookaround, a comment or flags.
 var zeroWidthGroup = regexp.MustCompile(`^\(\?(<?[=!]|#|[-aimsuU]+\))`)
@@ -52,7 +58,9 @@ type schemaChecker struct {
 	byteCount int
 	// grammarBytes is an upper bound of the length of the grammars so far.
 	grammarBytes int
-	root         any
+	// copyCount is the sum of the counts of the grammars' repetitions.
+	copyCount int
+	root      any
 	// isReferenceOpen has each visited $ref of root, and whether its visit is still in progress.
 	isReferenceOpen map[string]bool
 	// hasDataReference says that the path of a visited $ref has one of dataKeywords.
@@ -207,6 +215,8 @@ type patternGroup struct {
 	// alternatives has the finished alternatives. prefix and last are the earlier terms of the current one, and its last.
 	alternatives, prefix, last patternTerm
 	hasTerm                    bool
+	// quantifierCount counts the quantifiers of last.
+	quantifierCount int
 	// literal has the literal characters that end the current alternative, and literalPrefix the terms before them.
 	literal, literalPrefix patternTerm
 }
@@ -217,7 +227,7 @@ func newPatternGroup(alternatives patternTerm) patternGroup {
 }
 
 func (g *patternGroup) addTerm(term patternTerm) {
-	g.prefix, g.last, g.hasTerm = g.prefix.appendTerm(g.last), term, true
+	g.prefix, g.last, g.hasTerm, g.quantifierCount = g.prefix.appendTerm(g.last), term, true, 0
 }
 
 // addCharacter takes a character or a class, and the token before it.
@@ -249,17 +259,15 @@ func (s *schemaChecker) checkPattern(pattern string) error {
 	if s.isLlamaCpp {
 		inner = unicodeProperty.ReplaceAllString(inner, "$1")
 	}
-	emptyPathLimit := int64(maxEmptyPaths)
-	if s.isLlamaCpp && len(inner) <= maxShortPatternBytes {
-		emptyPathLimit = maxLlamaCppEmptyPaths
-	}
-	if err := scanPattern(inner, emptyPathLimit); err != nil {
+	if err := scanPattern(inner, s.isLlamaCpp); err != nil {
 		return fmt.Errorf(`the model server cannot process the schema's "pattern" %.100q: %w`, pattern, err)
 	}
 	return nil
 }
 
-func scanPattern(pattern string, emptyPathLimit int64) error {
+func scanPattern(pattern string, isLlamaCpp bool) error {
+	var emptyLoopError error
+	patternBytes, hasShorthandClass, hasOmittedTerm := len(pattern), false, false
 	groups := []patternGroup{newPatternGroup(patternTerm{})}
 	for previousToken := ""; len(pattern) > 0; {
 		group := &groups[len(groups)-1]
@@ -297,19 +305,26 @@ func scanPattern(pattern string, emptyPathLimit int64) error {
 				group.prefix, group.last = group.literalPrefix, group.literal
 			}
 			isUnbounded := token == "*" || token == "+" || strings.HasSuffix(strings.TrimRight(token, " }"), ",")
-			if !group.hasTerm || isUnbounded && group.last.matchesEmptyText() {
-				return fmt.Errorf("its %.20q repeats nothing, or a term that can be empty", token)
+			if !group.hasTerm || isUnbounded && group.last.matchesEmptyText() && emptyLoopError == nil {
+				emptyLoopError = fmt.Errorf("its %.20q repeats nothing, or a term that can be empty", token)
+			}
+			if !group.hasTerm {
+				return emptyLoopError
+			} else if group.quantifierCount++; group.quantifierCount > maxTermQuantifiers {
+				return fmt.Errorf("it has over %d quantifiers for one term", maxTermQuantifiers)
 			}
 			counts, isValid := parseRepetition(token)
 			if !isValid {
 				return fmt.Errorf("its %.20q is no range of counts", token)
 			}
 			group.last = group.last.repeatTerm(counts)
+			hasOmittedTerm = hasOmittedTerm || counts.maximum == 0
 		default:
 			if !canMatchCharacter(token) {
 				return fmt.Errorf("its %.20q matches no character that a model can generate", token)
 			}
 			group.addCharacter(token, previousToken)
+			hasShorthandClass = hasShorthandClass || len(token) > 1 && shorthandClass.MatchString(token)
 		}
 		previousToken, pattern = pattern[:length], pattern[length:]
 	}
@@ -317,13 +332,10 @@ func scanPattern(pattern string, emptyPathLimit int64) error {
 	for ; len(groups) > 1; groups = groups[:len(groups)-1] {
 		groups[len(groups)-2].addTerm(groups[len(groups)-1].buildTerm())
 	}
-	term := groups[0].buildTerm()
-	if term.ambiguousCount > maxAmbiguousTransitions || term.emptyPaths.maxCount > emptyPathLimit {
-		return errAmbiguousPattern
-	} else if term.emptyTermCount > maxEmptyTerms {
-		return errTooManyEmptyTerms
+	if isLlamaCpp && hasShorthandClass && !hasOmittedTerm {
+		return nil // The server converts the pattern, but never runs its grammar.
 	}
-	return nil
+	return cmp.Or(emptyLoopError, groups[0].buildTerm().checkAmbiguity(patternBytes, isLlamaCpp))
 }
 
 // repetition is the range of counts of a quantifier. Without an upper bound, maximum is MaxInt32.

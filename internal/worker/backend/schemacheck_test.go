@@ -68,7 +68,7 @@ func TestQuantifierAfterAnEscapeRepeatsTheWholeLiteral(t *testing.T) {
 	for _, pattern := range []string{
 		`((((a\.?){40}){40}){40}){40}b`, `(a\.?){1000}b`, `(a"?){500}b`, `(a\.bc\n{0,1}){1000}b`, `(é\.?){1000}b`,
 	} {
-		require.ErrorContains(t, scanPattern(pattern, maxLlamaCppEmptyPaths), "too many ways", pattern)
+		require.ErrorContains(t, scanPattern(pattern, true), "too many ways", pattern)
 	}
 	checkLlamaServerSchemas(t, []string{
 		`{"pattern":"^(a[.]?){500}b$"}`, `{"pattern":"^([a-z]\\.?){500}b$"}`, `{"pattern":"^((a)\\.?){500}b$"}`,

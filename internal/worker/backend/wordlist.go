@@ -80,5 +80,8 @@ func scanGreedyWordList(pattern string) (term patternTerm, length int) {
 		appendTerm(word).appendTerm(separator.repeatTerm(repetition{0, 1}))
 	const parseCount = 3
 	term.activeLastCount, term.ambiguousCount = parseCount, parseCount*parseCount
+	for _, steps := range []*stepCounts{&term.distinctSteps, &term.pathSteps} {
+		steps.activeExitCount, steps.ambiguousCount = parseCount, parseCount*steps.entryCount
+	}
 	return term, len(greedy)
 }
