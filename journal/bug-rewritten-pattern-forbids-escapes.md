@@ -5,5 +5,5 @@
 - **Cause.** The classes excluded the characters that JSON escapes, and `[\s\S]` became two alternatives. An escape took the hyphen of the next shorthand. Anchors were removed only outside groups.
 - **Fix.** A shorthand has an alternative for its JSON escapes, and the ambiguity check counts that group as one character with two first states. Only a shorthand takes hyphens. Anchors are removed at the ends of any alternative.
   Of the tester's 73 patterns, none is newly refused, and 4 are no longer refused.
-- **Later.** The rewrites of classes and of anchors in groups were [undone](bug-schema-rewrites-changed-valid-outputs.md), and their tests removed.
+- **Later.** The rewrites of classes and of anchors in groups were [undone](bug-schema-rewrites-changed-valid-outputs.md), and their test cases are now expected to fail.
 - **Open.** In the tester's list, the model that fixed this saw that a literal `\n`, `\t` or `\\` is generated without JSON's escape. No rewrite was built. Expected to fail: `TestOutputOfLlamaCppEscapesALiteralOfItsPattern`.

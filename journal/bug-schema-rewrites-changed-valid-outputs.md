@@ -11,7 +11,9 @@
   So does the removal of a `maxLength` or `maxItems` that llama.cpp cannot convert, which now includes 2^32 - 1.
   Of the tester's 151 schemas, none behaves differently on Ollama than before any rewrite. On llama.cpp, 2 now allow their valid value, 9 now keep their grammar, and the others are the same.
 - **Test.** `TestSchemaWithoutAnEquivalentFormIsUnchanged`, `TestRewrittenSchemaAllowsTheExpectedOutput`.
-- **Cost.** The server's own errors below are back, as in 0.3.0. A list of words with a shorthand, such as `^(\w{1,30} ?){1,100}$`, is no longer simplified, so the ambiguity check sees it as written.
+  The change removed 17 cases of outputs, which are all restored. A `minimum` of 90 passes. The others fail in the tests below: 10 with a shorthand, 4 integers, an anchor and a count.
+  So do the two patterns of the removed test of a newline.
+- **Cost.** The server's own errors below are back, as in 0.3.0. A list of words with a shorthand, such as `^(\w{1,30} ?){1,100}$`, is no longer simplified, and [was refused](bug-word-list-with-shorthand-is-refused.md).
 - **Open.** Each has a test that is expected to fail.
   - llama.cpp drops the whole grammar for `\d`, `\w`, `\s` or `\-`: `TestOutputOfLlamaCppMatchesAPatternWithAShorthandClass`.
   - It ignores flags, and generates an anchor in a group as a character: `TestOutputOfLlamaCppObeysFlagsAndNestedAnchors`.

@@ -297,10 +297,33 @@ func buildSchemaOutputTest(cases map[string]schemaOutputCase) func(*testing.T) {
 
 func TestOutputOfLlamaCppMatchesAPatternWithAShorthandClass(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, schemaMismatchReason, buildSchemaOutputTest(map[string]schemaOutputCase{
-		"digit":       {`"pattern":"^\\d$"`, `4`, `"4"`},
-		"punctuation": {`"pattern":"^a\\-$"`, `a`, `"a-"`},
-	}))
+	t.Run("property", func(t *testing.T) {
+		knownbug.ExpectFailure(t, schemaMismatchReason, buildSchemaOutputTest(map[string]schemaOutputCase{
+			"digit":          {`"pattern":"^\\d$"`, `4`, `"4"`},
+			"punctuation":    {`"pattern":"^a\\-$"`, `a`, `"a-"`},
+			"any character":  {`"pattern":"^[\\s\\S]{2}$"`, `n\`, `"nn"`},
+			"newline":        {`"pattern":"^\\W\\s[\\d\\s]$"`, `n\`, `"(\\n){3}"`},
+			"backslash":      {`"pattern":"^\\S\\D[\\s\\S][\\W_]$"`, `\`, `"\\{8}"`},
+			"quotation mark": {`"pattern":"^[a-z: ]{1,72}: [\\s\\S]{1,1500}$"`, `"\ :`, `" {72}: \\""`},
+			"hyphen":         {`"pattern":"^[\\+-\\d]{2}$"`, `/4`, `"44"`},
+		}))
+	})
+	t.Run("string", func(t *testing.T) {
+		knownbug.ExpectFailure(t, schemaMismatchReason, func(t *testing.T) {
+			config, _ := startLlamaServer(t)
+			f := startFixture(t, config, 2, time.Second)
+			for _, pattern := range []string{
+				`^\d{3}\-\d{2}\/?$`, `^\w\s\S\D\W$`, `^[\w.\-]{3}@[\d-z]{2}$`, `^[\s\S]{3}$`, `^[^\s"\\]{3}$`,
+			} {
+				output := gjson.Parse(generateForPattern(f, pattern, 100, 40)).Str
+				assert.Regexp(t, pattern, output, "%s: %s", pattern, schemaMismatchReason)
+			}
+			for _, wordCount := range []int{2, 50} {
+				schema := fmt.Sprintf(`{"pattern":"^\\s(\\w{1,30}\\s*){1,%d}$"}`, wordCount)
+				assert.Equal(t, `"\n`, generateForSchema(f, schema, `n\`, 3).Raw, "%s: %s", schema, schemaMismatchReason)
+			}
+		})
+	})
 }
 
 func TestOutputOfLlamaCppObeysFlagsAndNestedAnchors(t *testing.T) {
@@ -314,9 +337,11 @@ func TestOutputOfLlamaCppObeysFlagsAndNestedAnchors(t *testing.T) {
 func TestOutputOfLlamaCppObeysTheOnlyBoundOfAnInteger(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, schemaMismatchReason, buildSchemaOutputTest(map[string]schemaOutputCase{
-		"minimum": {`"type":"integer","minimum":1000`, `}01`, `1000`},
-		"maximum": {`"type":"integer","maximum":-5`, `}01`, `-10`},
-		"digits":  {`"type":"integer","minimum":1000`, `7}`, `7{17,}`},
+		"minimum":           {`"type":"integer","minimum":1000`, `}01`, `1000`},
+		"maximum":           {`"type":"integer","maximum":-5`, `}01`, `-10`},
+		"digits":            {`"type":"integer","minimum":1000`, `7}`, `7{17,}`},
+		"exclusive minimum": {`"type":"integer","exclusiveMinimum":2004 `, `}02345`, `20000`},
+		"long maximum":      {`"type":"integer","maximum":-1000`, `}01`, `-1000`},
 	}))
 }
 

@@ -132,6 +132,7 @@ func TestRewrittenSchemaAllowsTheExpectedOutput(t *testing.T) {
 		{`"type":"string","minLength":1,"maxLength":4294967295`, `"a`, `"a"`},
 		{`"type":"string","minLength":1,"maxLength":2000`, `"a`, `"a"`},
 		{`"items":{"const":1},"minItems":1,"maxItems":2001`, `]`, `[1]`},
+		{`"type":"integer","minimum":90`, `}1`, `111`},
 		{`"type":"integer","maximum":1001,"minimum":1000`, `}91`, `1001`},
 	} {
 		schema := `{"properties":{"a":{` + test.keywords + `}},"required":["a"]}`
