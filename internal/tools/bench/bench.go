@@ -74,6 +74,9 @@ func (b *Bench) runAndCollect(ctx context.Context, s *scenario.Scenario) (err er
 	} else if b.Cluster == nil && s.Cluster.RequiresBackend && b.Backend == "" {
 		return scenario.ErrBackendRequired
 	}
+	if s.Client.Balancer != scenario.BalancerNone && s.Client.Protocol == scenario.ProtocolHTTP2 {
+		return errors.New("client.balancer needs protocol http1: the HAProxy configuration refuses HTTP/2")
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if err := b.createDirectory(s); err != nil {

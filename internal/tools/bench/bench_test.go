@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -78,6 +79,19 @@ func TestRunOnItsOwnClusterAndCheckAgain(t *testing.T) {
 	output, err = runCommand(t, "check", "--output", directory)
 	assert.ErrorContains(t, err, "exit status 1")
 	assert.Contains(t, string(output), "no worker recorded a completed execution")
+}
+
+func TestHTTP2WithABalancerIsRefusedBeforeTheClusterStarts(t *testing.T) {
+	for clientFields, flags := range map[string][]string{
+		"balancer: haproxy, protocol: http2": nil,
+		"balancer: haproxy-unweighted":       {"--protocol", "http2"},
+	} {
+		path := writeScenario(t, strings.Replace(testScenario, "generators: 2", clientFields, 1))
+		directory := filepath.Join(t.TempDir(), "run")
+		_, err := runCommand(t, append(flags, "--scenario", path, "--output", directory)...)
+		require.ErrorContains(t, err, "client.balancer needs protocol http1")
+		require.NoDirExists(t, directory)
+	}
 }
 
 func TestRunInPartsOnAnExistingCluster(t *testing.T) {

@@ -174,9 +174,6 @@ func (b *Bench) writePlan(ctx context.Context, s *scenario.Scenario, parts Parts
 		if b.haproxyURL == "" {
 			return errors.New("client.balancer needs a whole run from one machine")
 		}
-		if s.Client.Protocol == scenario.ProtocolHTTP2 {
-			return errors.New("client.balancer needs protocol http1: the HAProxy configuration refuses HTTP/2")
-		}
 		run.Gateways = []string{haproxyName}
 		p.GatewayURLs = []string{b.haproxyURL}
 	}
