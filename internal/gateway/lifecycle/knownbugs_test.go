@@ -24,3 +24,13 @@ func TestDrainTimeoutFailsNoKeylessRequestWhoseCompletionIsReported(t *testing.T
 		require.NotEqual(t, EndUnavailable, request.EndReason, reason)
 	})
 }
+
+func TestEveryConcurrentDuplicateWaitsForItsResponse(t *testing.T) {
+	const reason = "a duplicate of an open ticket gets guard_unavailable"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		h := newHarness(t, 1, RouteDirect)
+		for range maxDuplicateHolds + 1 {
+			require.NotEqual(t, EndUnavailable, h.submitDuplicate(false).EndReason, reason)
+		}
+	})
+}
