@@ -1,11 +1,9 @@
 package gateway_test
 
 import (
-	"encoding/csv"
 	"net/http"
 	"os/exec"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -35,24 +33,7 @@ func TestRefusalOfAGatewayThatNeverReachedAGuardIsMarked(t *testing.T) {
 	lastWindow := time.Now().Unix()
 	require.NoError(t, gateway.Process.Kill())
 
-	var isMarked bool
-	require.True(t, wait.Until(t.Context(), waitTimeout, 200*time.Millisecond, func() (hasLaterCompleteRow bool) {
-		c.sendOnce(t, call{path: "/v1/completions", body: `{"model": "sim", "prompt": "Hello"}`})
-		rows, err := csv.NewReader(strings.NewReader(c.runCommand(t, "report", "--csv"))).ReadAll()
-		require.NoError(t, err)
-		isMarked = false
-		for _, row := range rows[1:] {
-			getField := func(name string) string { return row[slices.Index(rows[0], name)] }
-			start, err := time.Parse(time.RFC3339, getField("time"))
-			require.NoError(t, err)
-			if isComplete := getField("incomplete") == "false"; start.Unix() > lastWindow {
-				hasLaterCompleteRow = hasLaterCompleteRow || isComplete
-			} else if start.Unix() >= firstWindow {
-				isMarked = isMarked || !isComplete || getField("shed") != "0"
-			}
-		}
-		return hasLaterCompleteRow
-	}))
+	isMarked := c.isRefusalReported(t, firstWindow, lastWindow)
 	const reason = "the row is complete and lacks the refusal"
 	knownbug.ExpectFailure(t, reason, func(t *testing.T) { require.True(t, isMarked, reason) })
 }

@@ -44,10 +44,12 @@ func TestRetentionPausesOnlyForAnExcludedTenant(t *testing.T) {
 	a, now := loadAgent(t, t.TempDir(), "cluster", "w"), protocol.Time(time.Now().UnixMicro())
 	moved, other := newSavedResult("moved"), newSavedResult("other")
 	moved.Tenant, other.Tenant, other.Key.Ticket = 1, 2, 2
+	const shard = 3
+	moved.Key.Shard, other.Key.Shard = shard, shard
 	a.host.RestoreResult(&moved)
 	a.host.RestoreResult(&other)
 	listBodiesAfter := func(duration time.Duration, exclusions ...protocol.TenantShard) []string {
-		answer := &protocol.Availability{Shards: []protocol.ShardID{0}, Exclusions: exclusions}
+		answer := &protocol.Availability{Shards: []protocol.ShardID{shard}, Exclusions: exclusions}
 		for range duration / availabilityInterval {
 			a.runTimersLocked(now)
 			require.NoError(t, a.handleAvailabilityLocked(now, nil, codec.Append(nil, answer)))
@@ -55,7 +57,8 @@ func TestRetentionPausesOnlyForAnExcludedTenant(t *testing.T) {
 		}
 		return listResultBodies(a.host.ListUnfetchedResults(now))
 	}
-	require.Equal(t, []string{"moved"}, listBodiesAfter(3*time.Minute, protocol.TenantShard{Tenant: moved.Tenant}))
+	exclusion := protocol.TenantShard{Tenant: moved.Tenant, Shard: shard}
+	require.Equal(t, []string{"moved"}, listBodiesAfter(3*time.Minute, exclusion))
 	require.Equal(t, []string{"moved"}, listBodiesAfter(50*time.Second))
 	require.Empty(t, listBodiesAfter(20*time.Second))
 }
