@@ -33,7 +33,8 @@ func (s stepCounts) saturateCounts() stepCounts {
 	return s
 }
 
-// appendSteps returns the steps of s and then next. isAmbiguous says that next can start at several offsets of one text.
+// appendSteps returns the steps of s and then next.
+// isAmbiguous says that next can start at several offsets of one text.
 func (s stepCounts) appendSteps(next stepCounts, isAmbiguous bool) stepCounts {
 	result := stepCounts{
 		matchCount:      s.matchCount * next.matchCount,
@@ -89,7 +90,8 @@ func (s stepCounts) countEntries(copyCount int64) float64 {
 	return (math.Pow(s.matchCount, float64(copyCount)) - 1) / (s.matchCount - 1)
 }
 
-// countLinks counts the paths without a character from the end of each of copyCount copies to the start of each later one.
+// countLinks counts the paths without a character from the end of each of copyCount copies to the start of each
+// later one.
 func (s stepCounts) countLinks(copyCount int64) float64 {
 	if s.matchCount == 1 {
 		return float64(copyCount * (copyCount - 1) / 2)
