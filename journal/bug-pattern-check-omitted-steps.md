@@ -19,4 +19,5 @@
   On Ollama, a pattern of up to 128 bytes may exceed 512 paths if all its steps are within that limit.
 - **Cost.** Of 407 patterns from libraries and testers, none is newly refused. Of 27,000 random ones, 4 are, on Ollama only, and 108 are newly accepted there. The slowest of 60 of those took 0.71 s.
   The estimate is not tight: those 4 took under 0.5 s, and the accepted `^(.*){50}(|){3}(.*){49}$` takes 1.6 s on Ollama.
+  The check takes twice as long, about 0.8 s for a pattern of 1 MB, outside the event loop.
 - **Test.** `TestRepetitionOfDeeplyNestedGroupsIsRefused`, `TestManyAlternativesAfterAnAmbiguousTermAreRefused`, `TestChainOfQuantifiersKeepsLlamaCppLive`, `TestOllamaGetsAPatternWithNestedOptionalTerms`.
