@@ -20,7 +20,7 @@ spec:
       enableServiceLinks: false
       automountServiceAccountToken: false
       securityContext: {runAsNonRoot: true, runAsUser: 65532, fsGroup: 65532, fsGroupChangePolicy: OnRootMismatch}
-      # Longer than --drain-delay plus --drain-timeout.
+      # Longer than --drain-delay plus --drain-timeout plus 6 s.
       terminationGracePeriodSeconds: 620
       containers:
         - name: gateway

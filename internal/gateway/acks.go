@@ -24,6 +24,12 @@ type unwrittenList struct {
 	nextScan     time.Duration
 }
 
+func (l *unwrittenList) hasPendingWrite() bool {
+	return slices.ContainsFunc(l.responses, func(response unwrittenResponse) bool {
+		return response.tracker.GetState() == httpserver.WritePending
+	})
+}
+
 // deferAck must precede the end of a successful response.
 func (g *gateway) deferAck(x *exchange) {
 	if ack, isDeferred := x.DeferAck(); isDeferred {

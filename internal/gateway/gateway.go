@@ -51,6 +51,8 @@ const (
 	maxDescriptors          = 1 << 18
 	finalCountsTimeout      = 500 * time.Millisecond
 	pollInterval            = 10 * time.Millisecond
+	// finalOutcomesTimeout bounds the wait after DrainTimeout for the outcomes and responses that may be billed.
+	finalOutcomesTimeout = 5 * time.Second
 )
 
 // Config configures a gateway. Start from NewDefaultConfig.
@@ -384,12 +386,17 @@ func (g *gateway) drain() {
 	}
 }
 
-// stop answers the requests that are still open with guard_unavailable.
+// stop answers the requests that are still open with guard_unavailable, but for the completions of keyless ones.
 func (g *gateway) stop() {
+	g.machine.RefuseRequests(g.lock())
+	g.unlock()
+	g.waitUntil(finalOutcomesTimeout, func() bool {
+		return g.machine.GetStatistics().OpenRequests == 0 && !g.unwritten.hasPendingWrite()
+	})
 	now := g.lock()
 	g.unwritten.nextScan = now
 	g.acknowledgeWrites(now)
-	g.machine.RefuseRequests(now)
+	g.machine.FailRequests(now)
 	g.unlock()
 	g.waitUntil(finalCountsTimeout, func() bool { return g.server.GetConnectionCount() == 0 })
 	g.server.Close()

@@ -248,19 +248,27 @@ func (m *Machine) takeLateStreams(s *session) (tickets []protocol.DecisionID) {
 	return tickets
 }
 
-// Stop is RefuseRequests, and sends the final Counts. No later refusal is in any report.
+// Stop is FailRequests, and sends the final Counts. No later refusal is in any report.
 func (m *Machine) Stop(now time.Duration) {
-	m.RefuseRequests(now)
+	m.FailRequests(now)
 	m.stopping, m.nextTick = true, now
 }
 
-// RefuseRequests ends every open request, and every later one, with EndUnavailable.
-func (m *Machine) RefuseRequests(now time.Duration) {
+// FailRequests ends every open request, and every later one, with EndUnavailable.
+func (m *Machine) FailRequests(now time.Duration) { m.interruptRequests(now, m.releaseAndFail) }
+
+// RefuseRequests is FailRequests, but a request that has a ticket and no Idempotency-Key
+// first waits for its outcome, and is answered as usual if its job has already ended.
+func (m *Machine) RefuseRequests(now time.Duration) { m.interruptRequests(now, m.failUnlessBilled) }
+
+func (m *Machine) interruptRequests(now time.Duration, interruptRequest func(*Request)) {
 	m.setTime(now)
 	m.refusesRequests = true
 	for _, s := range m.sessions {
-		for s.first != nil {
-			m.releaseAndFail(s.first)
+		for next := s.first; next != nil; {
+			request := next
+			next = request.next
+			interruptRequest(request)
 		}
 	}
 	m.flushAcks()

@@ -161,7 +161,7 @@ func (m *Machine) detachClient(now time.Duration, request *Request, hasLeftStrea
 	case request.Kind == KindLookup || request.phase == phaseFetching:
 		m.finishRequest(request, EndUnavailable)
 		return
-	case request.Kind != KindExecute:
+	case request.Kind != KindExecute || request.stop != protocol.StopNone:
 	case hasLeftStream:
 		request.stop = protocol.StopCancelBilled
 	case request.Attempt.GeneratedID && request.isEvicted:
@@ -172,12 +172,17 @@ func (m *Machine) detachClient(now time.Duration, request *Request, hasLeftStrea
 	if request.phase != phaseHolding {
 		return
 	}
+	m.announceAbsence(request)
+	m.releaseExcessDuplicate(request)
+}
+
+// announceAbsence tells the leader and the worker that the request no longer needs its held ticket to run.
+func (m *Machine) announceAbsence(request *Request) {
 	m.reportAbsence(request)
 	if request.stop != protocol.StopNone && !request.call.written {
 		m.Workers.endCall(request)
 	}
 	m.Workers.announceDeparture(request)
-	m.releaseExcessDuplicate(request)
 }
 
 func isOpen(state protocol.State) bool {
@@ -258,6 +263,9 @@ func (m *Machine) handleTicketState(request *Request, update *protocol.Update) {
 		status.LoggedLatency, status.Conforming = update.LoggedLatency, update.Conforming
 	}
 	switch {
+	case request.isInterrupted() &&
+		(update.State == protocol.StateReleased || update.Outcome.Cause == protocol.CodeGatewayLost):
+		m.finishRequest(request, EndUnavailable)
 	case update.State == protocol.StateClosed && request.isResultInTransit():
 		m.Workers.awaitResult(request)
 	case update.State == protocol.StateClosed:
@@ -306,6 +314,22 @@ func (m *Machine) releaseAndFail(request *Request) {
 	}
 	m.finishRequest(request, EndUnavailable)
 }
+
+// failUnlessBilled is releaseAndFail, except for a client that cannot retry its ticket. Only the committed outcome
+// shows whether that job is stopped before it completes, so the request stays open until then.
+func (m *Machine) failUnlessBilled(request *Request) {
+	switch {
+	case request.Kind != KindExecute || !request.Attempt.GeneratedID || request.Async || request.abandoned ||
+		request.phase < phaseHolding:
+		m.releaseAndFail(request)
+	case request.phase == phaseHolding:
+		request.stop = protocol.StopGatewayLost
+		m.announceAbsence(request)
+	}
+}
+
+// isInterrupted reports whether failUnlessBilled is stopping the job of a client that still waits.
+func (r *Request) isInterrupted() bool { return r.stop == protocol.StopGatewayLost && !r.abandoned }
 
 func (m *Machine) addWaiting(request *Request) {
 	if !request.inWaiting {
