@@ -15,6 +15,9 @@ import (
 	"github.com/floorguard/floorguard/internal/worker/timerheap"
 )
 
+// maxAdvanceBytes is the output after which Advance returns. Its caller sends no heartbeat during the call.
+const maxAdvanceBytes = 4 << 20
+
 // Simulator runs the jobs of the workers that it adds to a host. It is not safe for concurrent use.
 type Simulator struct {
 	config   Config
@@ -26,6 +29,8 @@ type Simulator struct {
 	free     []*execution
 	output   []byte
 	sequence uint64
+	// advanceBytes is the output of the current Advance.
+	advanceBytes int
 }
 
 // device is the simulated accelerator of one worker. It implements core.Executor.
@@ -73,9 +78,10 @@ func (s *Simulator) AddWorker(registration protocol.Registration) *core.Worker {
 // GetNextDeadline returns when Advance next has work, or timerheap.Never.
 func (s *Simulator) GetNextDeadline() protocol.Time { return s.timers.GetNextDeadline() }
 
-// Advance emits the tokens and completes the jobs that are due.
+// Advance emits the tokens and completes the jobs that are due. After maxAdvanceBytes, the others stay due.
 func (s *Simulator) Advance(now protocol.Time) {
 	s.prefetchExpired(now)
+	s.advanceBytes = 0
 	for e := s.timers.PopExpired(now); e != nil; e = s.timers.PopExpired(now) {
 		if e.device.fault.Hang {
 			e.device.suspended = append(e.device.suspended, e)
@@ -89,6 +95,9 @@ func (s *Simulator) Advance(now protocol.Time) {
 			s.completeExecution(now, e)
 		} else {
 			s.scheduleExecution(now, e)
+		}
+		if s.advanceBytes >= maxAdvanceBytes {
+			return
 		}
 	}
 }
@@ -219,6 +228,7 @@ func (s *Simulator) emitTokens(now protocol.Time, e *execution) {
 		e.firstToken = now.Sub(e.start)
 	}
 	s.output = e.appendEvents(s.output[:0], from)
+	s.advanceBytes += len(s.output)
 	s.host.Emit(now, e.job, s.output, e.getTokens())
 }
 
@@ -236,6 +246,7 @@ func (s *Simulator) completeExecution(now protocol.Time, e *execution) {
 		e.generated = e.outputTokens
 		s.output = e.appendBody(s.output[:0])
 		completion.Body = s.output
+		s.advanceBytes += len(s.output)
 		if len(s.output) > protocol.OutputBlockBytes { // The host retains it.
 			s.output = nil
 		}

@@ -285,3 +285,16 @@ func BenchmarkRequest(b *testing.B) {
 		simulator.Advance(now)
 	}
 }
+
+func TestAdvanceReturnsBetweenLargeResponses(t *testing.T) {
+	f := newFixture(exactConfig, 0)
+	for range 2 {
+		f.submitRequest(protocol.EndpointEmbeddings, `{"input":"a","dimensions":1000000}`)
+	}
+	f.now = f.GetNextDeadline()
+	for index := range 2 {
+		require.Equal(t, f.now, f.GetNextDeadline())
+		f.Advance(f.now)
+		require.Len(t, f.Results, index+1)
+	}
+}
