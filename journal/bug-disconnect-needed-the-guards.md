@@ -12,3 +12,4 @@
 - **Second fix.** A keyless stream that completed within those 3 s was then billed again, although its client had left before any content. Its completion is now withheld
   (`bug-keyless-completion-after-gateway-death.md`), so a duplicate still gets it, and the departure otherwise cancels it. On real processes, 6 of 6 were billed before and none after.
   `TestKeylessStreamThatCompletesAfterItsDepartureIsNotBilled`.
+- **Stricter test.** `TestDepartureStopsAJobWithoutTheLeader` allowed over 4 s. On its simulated clock, it now requires no stop at 2,999 ms and every stop at 3,000 ms.

@@ -29,8 +29,12 @@ func TestDepartureStopsAJobWithoutTheLeader(t *testing.T) {
 		protocol.StopCancelBilled, protocol.StopNone, protocol.StopCancelUnbilled} {
 		f.sendDeparture(t, uint64(index+1), reason)
 	}
-	f.advanceTime(time.Second)
-	f.repeatStop(t, func() {}, 3*time.Second, nil)
+	for range 3*time.Second/time.Millisecond - 1 {
+		f.advanceTime(time.Millisecond)
+	}
+	require.Empty(t, f.cancelled)
+	require.Empty(t, f.Results)
+	f.advanceTime(time.Millisecond)
 	require.Equal(t, protocol.JobRejected, f.Results[5].State)
 	require.Equal(t, []uint64{1, 2, 3}, f.cancelled)
 	for index, cause := range []protocol.Code{protocol.CodeCancelled, protocol.CodeGatewayLost, protocol.CodeCancelled} {
