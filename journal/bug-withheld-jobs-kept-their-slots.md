@@ -6,5 +6,5 @@
 - **Fix:** The worker answers `JobWithheld`, and sends that unasked if a `Stop` came before the completion. The leader ends the job in its scheduler only.
   The ticket keeps its assignment, and nothing is logged or billed until the final outcome. A new leader counts the slots again until its own `Stop` is answered.
 - **Measured:** 57 of 775 were late before (one run), and none in each of three runs after.
-- **Cost:** One more value in `StopReply`. The slots of a silent gateway's jobs, with or without a key, still count as used until its session expires after 1 s.
+- **Cost:** One more value in `StopReply`. The slots of a silent gateway's jobs, with or without a key, still counted as used for 1 s (`bug-silent-gateway-holds-slots.md`).
 - **Test:** `TestWithheldJobReportsItsFreeSlots`, `TestWithheldJobFreesItsSlotAndKeepsItsTicket`.

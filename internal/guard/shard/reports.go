@@ -66,7 +66,12 @@ func (h *reportHandler) handleStopReply(reply *protocol.StopReply) {
 		!h.workers.get(h.tickets.getState(open).Worker).hasIncarnation(reply.Incarnation) {
 		return
 	}
-	switch reply.State {
+	state := reply.State
+	if state == protocol.JobFinished && open.stop.isOnlyProbed() && !reply.Outcome.NeverStarted {
+		// Only the slots are freed. The gateway may still report the outcome, with its FirstContentTime.
+		state = protocol.JobWithheld
+	}
+	switch state {
 	case protocol.JobFinished:
 		open.recordWorkerReport()
 		h.assigner.finishTicket(open, reply.Outcome)

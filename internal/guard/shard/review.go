@@ -23,6 +23,8 @@ const (
 	takeoverGrace = 3 * time.Second
 	// stopInterval is the time between two Stops for one assignment.
 	stopInterval = 300 * time.Millisecond
+	// probeSilenceTimeout is the silence of a ticket's gateways after which the leader asks whether its slots are free.
+	probeSilenceTimeout = 2 * protocol.SessionHeartbeatInterval
 )
 
 // stopState tracks the Stops for one assignment.
@@ -33,7 +35,12 @@ type stopState struct {
 	isPromotionUnsent bool
 	nextAt            time.Duration
 	unanswered        int
+	// nextProbeAt is nextAt for protocol.StopProbe, which delays no other Stop.
+	nextProbeAt time.Duration
 }
+
+// isOnlyProbed reports whether the assignment has had a protocol.StopProbe, and no other Stop.
+func (s *stopState) isOnlyProbed() bool { return s.nextProbeAt != 0 && s.nextAt == 0 }
 
 // reviewer moves every open ticket toward an outcome (P4): after each event that concerns it, and in a periodic sweep.
 type reviewer struct {
@@ -148,7 +155,14 @@ func (r *reviewer) reviewAssigned(open *ticket) {
 		r.sendStop(open, protocol.StopOrphan)
 	case open.stopReason != protocol.StopNone || open.stop.required || open.stop.isDemoted || open.stop.isPromotionUnsent:
 		r.sendStop(open, open.getStopReason(state.Shared))
+	case r.step.elapsed >= open.stop.nextProbeAt && r.areHoldersSilent(open):
+		r.sendStop(open, protocol.StopProbe)
 	}
+}
+
+func (r *reviewer) areHoldersSilent(open *ticket) bool {
+	isHeard := func(h holder) bool { return r.step.elapsed-h.session.lastReceivedAt <= probeSilenceTimeout }
+	return len(open.holders) > 0 && !slices.ContainsFunc(open.holders, isHeard)
 }
 
 func (r *reviewer) reviewUnassigned(open *ticket) {
@@ -185,7 +199,11 @@ func (r *reviewer) sendStop(open *ticket, reason protocol.StopReason) {
 		Worker: worker.ID, Incarnation: worker.Incarnation, Ticket: state.ID, Assignment: state.Assignment, Reason: reason,
 		IsDemoted:     open.stop.isDemoted,
 		IsConditional: state.Shared && open.stopReason != protocol.StopNone && !state.IsCancelRequested}})
-	open.stop.nextAt = r.step.elapsed + stopInterval
+	if reason == protocol.StopProbe {
+		open.stop.nextProbeAt = r.step.elapsed + stopInterval
+	} else {
+		open.stop.nextAt = r.step.elapsed + stopInterval
+	}
 	open.stop.unanswered++
 	open.stop.isPromotionUnsent = false
 }

@@ -11,20 +11,25 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
+// trackUsedSlots takes effect at the next election.
+func (f *fixture) trackUsedSlots() (countUsedSlots func() int) {
+	var scheduler *dispatch.Scheduler
+	f.config.NewScheduler = func() shard.Scheduler {
+		scheduler = dispatch.New(dispatch.Config{})
+		return scheduler
+	}
+	return func() (slotCount int) {
+		for _, worker := range scheduler.GetWorkerStates() {
+			slotCount += int(worker.Assigned)
+		}
+		return slotCount
+	}
+}
+
 func TestWithheldJobFreesItsSlotAndKeepsItsTicket(t *testing.T) {
 	for _, expected := range []protocol.Outcome{{Billed: true}, {Cause: protocol.CodeGatewayLost}} {
 		f := newFixture(t, shard.DefaultGenerationSize)
-		var scheduler *dispatch.Scheduler
-		f.config.NewScheduler = func() shard.Scheduler {
-			scheduler = dispatch.New(dispatch.Config{})
-			return scheduler
-		}
-		countUsedSlots := func() (slotCount int) {
-			for _, worker := range scheduler.GetWorkerStates() {
-				slotCount += int(worker.Assigned)
-			}
-			return slotCount
-		}
+		countUsedSlots := f.trackUsedSlots()
 		ticket := f.admit(1, "a")
 		for range 2 { // Each new leader counts the slot until the worker answers its Stop.
 			f.elect()

@@ -261,10 +261,13 @@ const (
 	// StopCancelBilled ends it with CodeCancelled, billed: the client left after it received generated content.
 	StopCancelBilled
 	// StopOrphan says that the ticket has no holder. It is StopGatewayLost for a job with Dispatch.IsKeyless
-	// whose gateway has left the worker too or answers no Ping, and otherwise StopNone.
+	// whose gateway has left the worker too or whose machine is silent, and otherwise StopNone.
 	StopOrphan
 	// StopGatewayLost ends it with CodeGatewayLost, unbilled: a gateway cannot serve a client that has no Idempotency-Key.
 	StopGatewayLost
+	// StopProbe only asks for the job's state, because its gateway is silent. It fences nothing, and an
+	// assignment that is queued or unknown counts as JobRunning.
+	StopProbe
 )
 
 // Stop (guard to worker) fences an assignment: one that has not started, whether

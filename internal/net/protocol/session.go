@@ -241,7 +241,7 @@ func (r *Report) Code(c *codec.Coder) {
 type Release struct {
 	Handle uint64
 	Ticket DecisionID
-	Reason StopReason // any but StopTimeout and StopOrphan
+	Reason StopReason // any but StopTimeout, StopOrphan and StopProbe
 	// KeepsHold, with StopNone, says only that the client has left. The attempt still
 	// dispatches the ticket, but no longer keeps another holder from cancelling it.
 	KeepsHold bool

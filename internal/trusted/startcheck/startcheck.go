@@ -36,13 +36,23 @@ func (c *Check[Job]) IsExpired(id protocol.AssignmentID) bool { return id == 0 |
 // mayStart is true at most once for each id. A new entry is rejected until the caller sets its Job,
 // so a Claim without a start fences the assignment.
 func (c *Check[Job]) Claim(id protocol.AssignmentID) (entry *Entry[Job], mayStart bool) {
-	index, found := slices.BinarySearchFunc(c.entries, id, func(entry Entry[Job], id protocol.AssignmentID) int {
-		return cmp.Compare(entry.id, id)
-	})
+	index, found := c.findIndex(id)
 	if !found {
 		c.entries = slices.Insert(c.entries, index, Entry[Job]{id: id, State: protocol.JobRejected})
 	}
 	return &c.entries[index], !found && !c.IsExpired(id)
+}
+
+// HasEntry reports whether a Claim of the assignment would change nothing.
+func (c *Check[Job]) HasEntry(id protocol.AssignmentID) bool {
+	_, found := c.findIndex(id)
+	return found
+}
+
+func (c *Check[Job]) findIndex(id protocol.AssignmentID) (index int, found bool) {
+	return slices.BinarySearchFunc(c.entries, id, func(entry Entry[Job], id protocol.AssignmentID) int {
+		return cmp.Compare(entry.id, id)
+	})
 }
 
 // RaiseWatermark forgets the assignments below watermark, and calls endJob for each that still has a job.

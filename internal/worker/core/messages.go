@@ -181,9 +181,15 @@ func (h *Host) stopAssignment(
 	if check.IsExpired(stop.Assignment) { // The log already has the end of an assignment below the watermark.
 		return protocol.JobExpired, protocol.Outcome{}
 	}
+	if stop.Reason == protocol.StopProbe && !check.HasEntry(stop.Assignment) {
+		return protocol.JobRunning, protocol.Outcome{}
+	}
 	entry, _ := check.Claim(stop.Assignment)
 	switch job := entry.Job; {
 	case job == nil:
+	case stop.Reason == protocol.StopProbe:
+		job.addStopWaiter(session)
+		return job.getOpenState()
 	case job.phase == phaseQueued:
 		worker := job.Worker
 		h.rejectJob(now, job)
@@ -201,15 +207,19 @@ func (h *Host) stopAssignment(
 			job.demotedUntil = now.Add(protocol.DemotionTimeout)
 		}
 		h.stopStartedJob(now, job, job.resolveStopReason(now, stop))
-		if !slices.Contains(job.stopWaiters, session) {
-			job.stopWaiters = append(slices.DeleteFunc(job.stopWaiters, (*Session).isClosed), session)
-		}
+		job.addStopWaiter(session)
 		return job.getOpenState()
 	}
 	if entry.State == protocol.JobRejected {
 		return protocol.JobRejected, protocol.Outcome{NeverStarted: true}
 	}
 	return entry.State, entry.Outcome
+}
+
+func (j *Job) addStopWaiter(session *Session) {
+	if !slices.Contains(j.stopWaiters, session) {
+		j.stopWaiters = append(slices.DeleteFunc(j.stopWaiters, (*Session).isClosed), session)
+	}
 }
 
 func (h *Host) stopStartedJob(now protocol.Time, job *Job, reason protocol.StopReason) {
@@ -238,9 +248,7 @@ func (j *Job) resolveStopReason(now protocol.Time, stop *protocol.Stop) protocol
 }
 
 func (j *Job) hasResponsiveGateway(now protocol.Time) bool {
-	return slices.ContainsFunc(j.attachments, func(target attachment) bool {
-		return !target.session.isClosed() && target.session.probeGateway(now) < orphanSilenceTimeout
-	})
+	return slices.ContainsFunc(j.attachments, func(target attachment) bool { return target.session.isGatewayAlive(now) })
 }
 
 // waitsForClient reports whether a client may still need the job.

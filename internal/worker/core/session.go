@@ -31,6 +31,8 @@ type Sender interface {
 type Session struct {
 	// GetBacklog, unless nil, returns the count of bytes that were sent and have not left the process.
 	GetBacklog func() int
+	// ProbePeerKernel, unless nil, returns false once the peer's kernel has left output unacknowledged for timeout.
+	ProbePeerKernel func(timeout time.Duration) bool
 
 	sender Sender // nil once closed
 	// Incoming messages are decoded here, because codec.Decode would allocate for each.
@@ -76,6 +78,13 @@ func (s *Session) probeGateway(now protocol.Time) time.Duration {
 	s.probedAt = now
 	s.send(protocol.FramePing, emptyPayload{})
 	return s.silence
+}
+
+// isGatewayAlive reports whether the gateway answers Pings or is only paused. A dead process's kernel closes
+// the connection, and a failed machine acknowledges no Ping.
+func (s *Session) isGatewayAlive(now protocol.Time) bool {
+	return !s.isClosed() && (s.probeGateway(now) < orphanSilenceTimeout ||
+		s.ProbePeerKernel != nil && s.ProbePeerKernel(orphanSilenceTimeout))
 }
 
 // canPush reports whether byteCount bytes of output may be sent without a Read.

@@ -115,11 +115,63 @@ func TestKeylessJobThatCompletesAsItsGatewayDiesIsNotBilled(t *testing.T) {
 }
 
 func TestWithheldCompletionSurvivesAPauseOfItsGateway(t *testing.T) {
+	for _, scenario := range []string{"resumes", "is killed", "loses its machine"} {
+		f, isAcknowledging := newWithheldFixture(t), true
+		f.Session.ProbePeerKernel = func(time.Duration) bool { return isAcknowledging }
+		f.repeatStop(t, f.sendOrphanStop, 10*time.Second, nil)
+		require.Empty(t, f.Results)
+		expected := protocol.CodeGatewayLost
+		switch scenario {
+		case "resumes":
+			expected = protocol.CodeNone
+			require.NoError(t, f.host.HandleGatewayFrame(f.now, f.Session, protocol.FramePong, nil))
+		case "is killed":
+			f.Session.Close()
+		default:
+			isAcknowledging = false
+		}
+		outcome := f.resolveOrphan(t)
+		require.Equal(t, expected, outcome.Cause, scenario)
+		require.Equal(t, expected == protocol.CodeNone, outcome.Billed, scenario)
+	}
+}
+
+func TestProbeChangesNoJob(t *testing.T) {
+	f := newWithheldFixture(t)
+	f.advanceTime(2 * protocol.SessionTimeout)
+	require.Equal(t, protocol.JobWithheld, f.sendStop(1, protocol.StopProbe))
+	f.sendDispatch(2)
+	f.sendDispatch(3)
+	for id := uint64(2); id <= 4; id++ { // running, queued and unknown
+		require.Equal(t, protocol.JobRunning, f.sendStop(id, protocol.StopProbe))
+	}
+	f.sendDispatch(4)
+	require.Empty(t, f.Results)
+	for id := uint64(2); id <= 3; id++ {
+		f.StopReplies = nil
+		f.completeJob(id)
+		require.Len(t, f.StopReplies, 1)
+		require.Equal(t, protocol.JobFinished, f.StopReplies[0].State)
+	}
+	require.Equal(t, []uint64{1, 2, 3, 4}, f.started)
+}
+
+func TestWithheldCompletionSurvivesAPauseOfItsGatewaysMachine(t *testing.T) {
 	const reason = "a completed job fails although its client still waits"
 	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
 		f := newWithheldFixture(t)
 		f.repeatStop(t, f.sendOrphanStop, 1500*time.Millisecond, nil)
 		require.NoError(t, f.host.HandleGatewayFrame(f.now, f.Session, protocol.FramePong, nil))
 		require.Equal(t, protocol.CodeNone, f.resolveOrphan(t).Cause, reason)
+	})
+}
+
+func TestKeylessJobFailsSoonAfterItsGatewayDiesBehindAProxy(t *testing.T) {
+	const reason = "the job is open while the proxy acknowledges Pings"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		f := newWithheldFixture(t)
+		f.Session.ProbePeerKernel = func(time.Duration) bool { return true }
+		f.repeatStop(t, f.sendOrphanStop, 3*time.Second-protocol.SessionTimeout, nil)
+		require.Zero(t, f.host.GetOpenJobCount(), reason)
 	})
 }
