@@ -8,5 +8,4 @@
   The next run reports them as uncounted. No stored format changes.
 - **Cost.** Those rows are incomplete, and the refusals are not in `shed`. The time without a window crosses the restart as local wall time, so a step of the clock just then shifts its start.
 - **Test.** `TestUnacknowledgedRefusalsAreUncountedInTheNextEpoch` and `TestRefusalWithoutAWindowIsUnreportedUntilAcknowledged` cover the state machine. The restart was checked on real processes.
-- **Open.** A gateway that exits or dies before a shard has any record of it passes nothing on, so its refusals stay unmarked. The log is the same as if it had never run.
-  A fix needs [durable counts or a logged list of gateways](bug-counts-of-dead-gateway-unmarked.md); neither was built. `TestRefusalOfAGatewayThatNeverReachedAGuardIsMarked` is expected to fail.
+- **Open.** A gateway that exits or dies [before it has reached any shard](bug-unknown-gateway-refusals-unmarked.md) passes nothing on.

@@ -102,6 +102,11 @@ func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 				if host.id != 0 && first != nil && counts.Silences.HasInheritedGap(first.Silences, n.Now().Window()) {
 					counts.IsIncomplete = true
 				}
+				for _, other := range summaries {
+					if other != nil && counts.Silences.HasMissingGateway(other.Silences, n.Now().Window()) {
+						counts.IsIncomplete = true
+					}
+				}
 				n.collectShard(w, name, counts)
 			}
 			host.stageHistograms.Collect(metrics)

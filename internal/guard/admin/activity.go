@@ -11,6 +11,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/guard/stats"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/audit/coverage"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/trusted/ledger"
 )
@@ -149,7 +150,7 @@ func (s *server) getActivity(ctx context.Context, r *request) (any, error) {
 	return activity, nil
 }
 
-// addInheritedGaps replaces each shard's Silences with the gaps that it inherits from shard 0.
+// addInheritedGaps replaces each shard's Silences with the gaps that it inherits from other shards.
 func (a *Activity) addInheritedGaps() {
 	var firstShard stats.Silences
 	firstIndex := slices.IndexFunc(a.Shards, func(shard ShardActivity) bool { return shard.ID == 0 })
@@ -161,12 +162,19 @@ func (a *Activity) addInheritedGaps() {
 		if firstIndex < 0 {
 			firstShard = shard.Silences.BuildWorstCase(a.LastWindow)
 		}
+		var gaps []coverage.Range
 		if shard.ID != 0 {
-			for _, gap := range shard.Silences.ListInheritedGaps(firstShard, a.FirstWindow) {
-				shard.Gaps = append(shard.Gaps, [2]protocol.Window{gap.First, gap.Last})
-			}
+			gaps = shard.Silences.ListInheritedGaps(firstShard, a.FirstWindow)
 		}
-		shard.Silences = stats.Silences{}
+		for other := range a.Shards {
+			gaps = append(gaps, shard.Silences.ListMissingGateways(a.Shards[other].Silences, a.FirstWindow)...)
+		}
+		for _, gap := range gaps {
+			shard.Gaps = append(shard.Gaps, [2]protocol.Window{gap.First, gap.Last})
+		}
+	}
+	for index := range a.Shards {
+		a.Shards[index].Silences = stats.Silences{}
 	}
 }
 

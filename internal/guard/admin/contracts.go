@@ -56,7 +56,10 @@ func lacksCounts(current *catalog.Catalog, tenant *catalog.Tenant, shardReports 
 		if !shardReports[0].HasCounts {
 			firstShard = report.Silences.BuildWorstCase(current.Time.Window())
 		}
-		return isRecent && (!report.HasCounts || report.IsIncomplete ||
+		hasOtherGateway := func(other replicaReport) bool {
+			return report.Silences.HasMissingGateway(other.Silences, current.Time.Window())
+		}
+		return isRecent && (!report.HasCounts || report.IsIncomplete || slices.ContainsFunc(shardReports, hasOtherGateway) ||
 			report.Silences.HasInheritedGap(firstShard, current.Time.Window()))
 	})
 }

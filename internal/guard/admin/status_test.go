@@ -89,6 +89,23 @@ func TestNewShardLacksTheCountsOfASilentGateway(t *testing.T) {
 	assert.Equal(t, []ShardActivity{{ID: 1, Gaps: [][2]protocol.Window{{200, 297}}}, {}}, activity.Shards)
 }
 
+func TestShardLacksTheCountsOfAGatewayThatReachedOnlyAnother(t *testing.T) {
+	common := coverage.Range{First: 1, Last: 297}
+	first := stats.Silences{FirstWindow: 1, Lifetimes: coverage.Lifetimes{1: common}}
+	second := stats.Silences{FirstWindow: 1, Lifetimes: coverage.Lifetimes{1: common, 2: {First: 190, Last: 250}}}
+	reports := []replicaReport{{HasCounts: true, Silences: first}, {HasCounts: true, Silences: second}}
+	isIncomplete := func(shard protocol.ShardID, now protocol.Window) bool {
+		return lacksCounts(&catalog.Catalog{Time: now.Start()}, &catalog.Tenant{ID: 1, Shard: shard}, reports)
+	}
+	assert.True(t, isIncomplete(0, 300))
+	assert.False(t, isIncomplete(1, 300))
+	assert.False(t, isIncomplete(0, 310), "the gateway stopped over a minute ago")
+
+	activity := Activity{FirstWindow: 200, Shards: []ShardActivity{{ID: 1, Silences: second}, {Silences: first}}}
+	activity.addInheritedGaps()
+	assert.Equal(t, []ShardActivity{{ID: 1}, {Gaps: [][2]protocol.Window{{200, 250}}}}, activity.Shards)
+}
+
 func TestNewShardIsIncompleteWithoutTheCountsOfShard0(t *testing.T) {
 	const now protocol.Window = 10_000
 	current, tenant := &catalog.Catalog{Time: now.Start()}, &catalog.Tenant{ID: 1, Shard: 1}

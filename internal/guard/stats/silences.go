@@ -1,25 +1,42 @@
 package stats
 
 import (
+	"math"
 	"slices"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/audit/coverage"
 )
 
-// Silences lets a new shard take over the gaps of a gateway that was cut off before it could log a record there.
+// Silences lets a shard take over the gaps of a gateway that was cut off before it could log a record there.
 type Silences struct {
 	// FirstWindow is that in which the shard's earliest gateway started, or math.MaxInt64 without one.
 	FirstWindow protocol.Window
 	// Gaps are the recent ones that follow a gateway's last counts, each from its start.
 	Gaps []coverage.Range
+	// Lifetimes are those of the recent gateways, without the windows that are not yet due.
+	Lifetimes coverage.Lifetimes
 }
 
 // GetSilences returns the shard's Silences while window now is open.
 func (c *Collector) GetSilences(now protocol.Window) Silences {
 	gaps := coverage.ClipRanges(c.coverage.ListSilences(nil), coverage.Range{Last: now - CountingLag})
 	isOld := func(gap coverage.Range) bool { return gap.Last < now-WindowCount }
-	return Silences{c.coverage.GetFirstWindow(), slices.DeleteFunc(gaps, isOld)}
+	lifetimes := c.coverage.GetLifetimes(now - WindowCount - coverage.MaxSilentWindows) // No shard has pruned these.
+	for id, lifetime := range lifetimes {
+		lifetimes[id] = coverage.Range{First: lifetime.First, Last: min(lifetime.Last, now-CountingLag)}
+	}
+	return Silences{c.coverage.GetFirstWindow(), slices.DeleteFunc(gaps, isOld), lifetimes}
+}
+
+// ListMissingGateways returns the lifetimes, from window first on, of the gateways that reached other but not s.
+func (s Silences) ListMissingGateways(other Silences, first protocol.Window) []coverage.Range {
+	return coverage.ClipRanges(s.Lifetimes.ListMissing(other.Lifetimes), coverage.Range{First: first, Last: math.MaxInt64})
+}
+
+// HasMissingGateway reports whether ListMissingGateways has a window of the minute that ends with window now.
+func (s Silences) HasMissingGateway(other Silences, now protocol.Window) bool {
+	return len(s.ListMissingGateways(other, now-MinuteWindowCount+1)) > 0
 }
 
 // BuildWorstCase returns a substitute for the unavailable Silences of shard 0: the longest gap, through window last,

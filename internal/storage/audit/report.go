@@ -163,6 +163,9 @@ func (l *Log) ComputeReport(ctx context.Context, query Query) (*Report, error) {
 	if err := b.completeCoverage(ctx); err != nil {
 		return nil, err
 	}
+	if err := b.addGatewaysOfOtherShards(ctx); err != nil {
+		return nil, err
+	}
 	b.addOpenTickets()
 	b.markIncomplete()
 	if b.isOverLimit() {

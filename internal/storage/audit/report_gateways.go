@@ -63,6 +63,52 @@ func (b *reportBuilder) completeCoverage(ctx context.Context) error {
 	return nil
 }
 
+// addGatewaysOfOtherShards gives each selected shard a gap for the lifetime of a gateway that reached only others.
+func (b *reportBuilder) addGatewaysOfOtherShards(ctx context.Context) (err error) {
+	lifetimes := make([]coverage.Lifetimes, len(b.log.shards))
+	for index := range lifetimes {
+		other := b.coverage[protocol.ShardID(index).Group()]
+		if other == nil {
+			if other, err = b.readGatewaysNearRange(ctx, protocol.ShardID(index)); err != nil {
+				return err
+			}
+		}
+		lifetimes[index] = other.GetLifetimes(b.start.Window())
+	}
+	for _, shard := range b.shards {
+		tracker := b.coverage[shard.Group()]
+		known := tracker.GetLifetimes(minTime.Window())
+		for _, other := range lifetimes {
+			for _, gap := range known.ListMissing(other) {
+				tracker.AddGap(gap)
+			}
+		}
+	}
+	return nil
+}
+
+// readGatewaysNearRange returns the gateways that shard has logged within coverage.MaxSilentWindows of the range.
+func (b *reportBuilder) readGatewaysNearRange(ctx context.Context, shard protocol.ShardID) (*coverage.Tracker, error) {
+	tracker, segments := coverage.NewTracker(), b.log.shards[shard]
+	first, firstError := seekTime(ctx, segments, b.start)
+	last, lastError := seekTime(ctx, segments, b.to+coverage.MaxSilentWindows.Start())
+	if err := errors.Join(firstError, lastError); err != nil && !errors.Is(err, wal.ErrCorrupt) {
+		return nil, fmt.Errorf("%s: %w", protocol.GetGroupName(shard.Group()), err)
+	} else if err == nil && len(segments) > 0 { // After a corrupt segment, the search has no result.
+		segments = segments[first : max(first, last)+1]
+	}
+	b.totalCount = max(b.totalCount, b.readCount) + len(segments)
+	isSelected := func(next *entry) bool { return next.header.Time >= b.start }
+	for records, err := range b.readGatewayRecords(ctx, shard.Group(), segments, isSelected) {
+		if err != nil {
+			return nil, err
+		}
+		b.countReadSegment()
+		tracker.Merge(records.tracker)
+	}
+	return tracker, nil
+}
+
 // completeShardCoverage adds the gateways of shard's own log that the scan has not shown.
 func (b *reportBuilder) completeShardCoverage(ctx context.Context, shard protocol.ShardID) error {
 	if err := b.addUnscannedGateways(ctx, shard); err != nil {

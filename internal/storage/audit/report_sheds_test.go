@@ -276,3 +276,46 @@ func TestTenantReportOfAnAddedShardMarksALongSilence(t *testing.T) {
 		}
 	}
 }
+
+func TestGatewayThatReachedOnlyAnotherShardMarksItsRows(t *testing.T) {
+	for name, test := range map[string]struct {
+		reachedShards []int
+		isFinal       bool
+		// expected has the incomplete seconds of tenant-1 on shard 0, and of tenant-2 on shard 1.
+		expected [2][]float64
+	}{
+		"shutdown":    {[]int{0}, true, [2][]float64{{4}, {4, 5, 6, 7}}},
+		"crash":       {[]int{1}, false, [2][]float64{{4, 5, 6, 7, 8, 9}, {4, 8, 9}}},
+		"both shards": {[]int{0, 1}, true, [2][]float64{{4}, {4}}},
+	} {
+		history := audittest.NewHistory(2, 2, 1, 5, 5)
+		for _, shard := range test.reachedShards {
+			history.Shards[shard].AppendEntry(getTime(7), &record.Gateway{Incarnation: protocol.Incarnation(2).WithNameTag("b")},
+				&record.Counts{Counts: protocol.Counts{
+					From: audittest.Start + 5, Through: audittest.Start + 7, Final: test.isFinal,
+					Uncounted: protocol.WindowSpan{First: audittest.Start + 4, Last: audittest.Start + 4},
+				}})
+		}
+		for _, shard := range history.Shards {
+			shard.AppendEntry(getTime(20), gatewayRecord,
+				&record.Counts{Counts: protocol.Counts{From: audittest.Start, Through: audittest.Start + 19}})
+		}
+		log := openHistory(t, history)
+		for _, tenants := range [][]string{{""}, {"tenant-1", "tenant-2"}} {
+			var actual [2][]float64
+			for second := 1.0; second < 10; second++ {
+				for first, tenant := range tenants {
+					query := audit.Query{From: getTime(second).UTC(), To: getTime(second + 1).UTC(), Tenant: tenant}
+					report, err := log.ComputeReport(t.Context(), query)
+					require.NoError(t, err)
+					for index, contract := range report.Contracts {
+						if contract.Incomplete {
+							actual[first+index] = append(actual[first+index], second)
+						}
+					}
+				}
+			}
+			require.Equal(t, test.expected, actual, "%s, tenants %q", name, tenants)
+		}
+	}
+}

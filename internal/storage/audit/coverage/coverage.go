@@ -30,6 +30,8 @@ type gatewayState struct {
 	counted  Range
 	lastSeen protocol.Window
 	final    bool
+	// uncounted spans its protocol.Counts.Uncounted.
+	uncounted protocol.WindowSpan
 }
 
 // Tracker follows the Gateway and Counts records of one shard.
@@ -73,6 +75,7 @@ func (c *Tracker) AddCounts(id protocol.Incarnation, counts *protocol.Counts) {
 	}
 	if counts.Uncounted != (protocol.WindowSpan{}) {
 		c.uncounted = append(c.uncounted, Range(counts.Uncounted))
+		state.uncounted.Extend(counts.Uncounted)
 	}
 	if state.counted.isEmpty() {
 		state.counted = Range{counts.From, counts.From - 1}
@@ -103,6 +106,7 @@ func (c *Tracker) Merge(other *Tracker) {
 			state.counted = added.counted
 		}
 		state.lastSeen, state.final = max(state.lastSeen, added.lastSeen), state.final || added.final
+		state.uncounted.Extend(added.uncounted)
 	}
 }
 
@@ -151,6 +155,16 @@ func (c *Tracker) sortByStart() []*gatewayState {
 
 // ListSilences returns the gaps of ListGaps' second kind, without those of the gateways of excluded, which may be nil.
 func (c *Tracker) ListSilences(excluded *Tracker) (gaps []Range) {
+	for id, gap := range c.iterateSilences {
+		if excluded == nil || excluded.gateways[id] == nil {
+			gaps = append(gaps, gap)
+		}
+	}
+	return gaps
+}
+
+// iterateSilences yields the gap after the last counts of each gateway that did not stop in order.
+func (c *Tracker) iterateSilences(yield func(protocol.Incarnation, Range) bool) {
 	byStart := c.sortByStart()
 	silent := slices.DeleteFunc(slices.Clone(byStart), func(state *gatewayState) bool { return state.final })
 	slices.SortFunc(silent, func(a, b *gatewayState) int {
@@ -165,11 +179,35 @@ func (c *Tracker) ListSilences(excluded *Tracker) (gaps []Range) {
 			gap.Last = min(successors[index].counted.First, max(gap.Last, first.counted.First))
 			successors = slices.Delete(successors, index, index+1)
 		}
-		if excluded == nil || excluded.gateways[state.id] == nil {
-			gaps = append(gaps, gap)
+		if !yield(state.id, gap) {
+			return
 		}
 	}
-	return gaps
+}
+
+// Lifetimes has the windows in which each gateway may have refused requests.
+type Lifetimes map[protocol.Incarnation]Range
+
+// GetLifetimes returns those of the gateways whose last record is in window minLastSeen or later.
+func (c *Tracker) GetLifetimes(minLastSeen protocol.Window) Lifetimes {
+	lifetimes, silences := Lifetimes{}, maps.Collect(c.iterateSilences)
+	for id, state := range c.gateways {
+		if state.lastSeen >= minLastSeen {
+			first := min(state.counted.First, cmp.Or(state.uncounted.First, state.counted.First))
+			lifetimes[id] = Range{first, max(state.counted.Last, silences[id].Last)}
+		}
+	}
+	return lifetimes
+}
+
+// ListMissing returns the lifetimes in other of the gateways that l lacks.
+func (l Lifetimes) ListMissing(other Lifetimes) (missing []Range) {
+	for id, lifetime := range other {
+		if _, found := l[id]; !found {
+			missing = append(missing, lifetime)
+		}
+	}
+	return missing
 }
 
 // ClipRanges returns the non-empty parts of ranges within bounds. It modifies ranges.
