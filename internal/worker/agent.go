@@ -216,6 +216,9 @@ func (a *agent) serveConn(conn *transport.Conn) {
 
 func (p *peer) handleFrame(frame protocol.Frame, payload []byte) error {
 	host, role := p.agent.host, p.conn.Peer.Role
+	if frame == protocol.FrameDispatch {
+		p.agent.announceResults()
+	}
 	now := p.agent.lock()
 	defer p.agent.unlock()
 	if role == pki.RoleGateway && frame == protocol.FrameAvailability {

@@ -24,8 +24,13 @@ func (f *resultFiles) getMovedLegacyPath() string {
 
 // readLegacyResults returns no results once markLegacyResultsLoaded has succeeded for this worker.
 func (a *agent) readLegacyResults() ([]core.UnfetchedResult, error) {
-	if results, err := a.readResultFile(a.files.legacy); err != nil || len(results) > 0 {
-		return results, err
+	if _, err := os.Stat(a.files.legacy); !errors.Is(err, fs.ErrNotExist) {
+		if results, err := a.readResultFile(a.files.legacy); err != nil || len(results) > 0 {
+			return results, err
+		}
+		if err := removeResultFile(a.files.legacy); err != nil { // It is damaged, or another worker has moved it.
+			return nil, err
+		}
 	}
 	if _, err := os.Stat(a.files.legacyMarker); err == nil {
 		return nil, nil

@@ -9,8 +9,12 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
+	"time"
 
 	"github.com/floorguard/floorguard/internal/base/atomicfile"
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -25,9 +29,17 @@ const resultFileName = "unfetched-results"
 // fetchedFileName has the same lifetime and format, and holds the cache for retries.
 const fetchedFileName = "fetched-results"
 
+const (
+	lockFileName        = "process-lock"
+	unfetchedLogMessage = "saving unfetched results"
+	fetchedLogMessage   = "saving fetched results"
+)
+
 // resultFiles are the paths of one worker's saved results.
 type resultFiles struct {
-	unfetched, fetched string
+	// unfetched, fetched and lock are prefixes for newUniquePath. No file is ever replaced, so a process cannot overwrite
+	// or remove results that it has not read.
+	unfetched, fetched, lock string
 	// legacy has the unfetched results of release 0.3.0, which did not record their owner.
 	legacy string
 	// legacyDirectory is common to the cluster's workers, and contains legacyMarker.
@@ -44,10 +56,31 @@ func newResultFiles(config *Config) resultFiles {
 	return resultFiles{
 		unfetched:       filepath.Join(config.DataDirectory, resultFileName+suffix),
 		fetched:         filepath.Join(config.DataDirectory, fetchedFileName+suffix),
+		lock:            filepath.Join(config.DataDirectory, lockFileName+suffix),
 		legacy:          filepath.Join(config.DataDirectory, resultFileName),
 		legacyDirectory: legacyDirectory,
 		legacyMarker:    filepath.Join(legacyDirectory, "loaded"+suffix),
 	}
+}
+
+// newUniquePath returns a path with prefix that sorts after those of earlier calls, unless the clock has gone back.
+func newUniquePath(prefix string) string {
+	return fmt.Sprintf("%s-%016x-%016x", prefix, time.Now().UnixNano(), rand.Uint64())
+}
+
+// listPaths returns the existing paths with prefix, in ascending order.
+func listPaths(prefix string) (paths []string, err error) {
+	directory, namePrefix := filepath.Dir(prefix), filepath.Base(prefix)
+	entries, err := os.ReadDir(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("--data-dir: %w", err)
+	}
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), namePrefix) {
+			paths = append(paths, filepath.Join(directory, entry.Name()))
+		}
+	}
+	return paths, nil
 }
 
 func writeResults(destination io.Writer, results []core.UnfetchedResult) error {
@@ -89,6 +122,7 @@ func readResults(source io.Reader) (results []core.UnfetchedResult, err error) {
 	return results, nil
 }
 
+// removeResultFile tolerates a missing file and an empty path.
 func removeResultFile(path string) error {
 	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -96,13 +130,14 @@ func removeResultFile(path string) error {
 	return nil
 }
 
-// writeResultFile writes results to the data directory, if there are any.
-func (a *agent) writeResultFile(path, logMessage string, results []core.UnfetchedResult) error {
+// writeResultFile writes results to a new file with prefix. Without results, it returns an empty path.
+func (a *agent) writeResultFile(prefix, logMessage string, results []core.UnfetchedResult) (path string, err error) {
 	if len(results) == 0 {
-		return nil
+		return "", nil
 	}
+	path = newUniquePath(prefix)
 	a.config.Logger.Info(logMessage, "path", path, "count", len(results))
-	return atomicfile.WriteFunc(path, 0o600, func(file io.Writer) error { return writeResults(file, results) })
+	return path, atomicfile.WriteFunc(path, 0o600, func(file io.Writer) error { return writeResults(file, results) })
 }
 
 // readResultFile returns no results and no error if the file is missing or damaged.
@@ -128,11 +163,19 @@ func (a *agent) readResultFile(path string) ([]core.UnfetchedResult, error) {
 	return results, nil
 }
 
-// saveResults writes the unfetched results to the data directory.
+// saveResults writes the unfetched results to the data directory, and then removes the file of its previous call.
 func (a *agent) saveResults() error {
 	var results []core.UnfetchedResult
 	a.Update(func(now protocol.Time, host *core.Host) { results = host.ListUnfetchedResults(now) })
-	return a.writeResultFile(a.files.unfetched, "saving unfetched results", results)
+	path, err := a.writeResultFile(a.files.unfetched, unfetchedLogMessage, results)
+	if err != nil {
+		return err
+	}
+	a.takeover.mutex.Lock()
+	previousPath := a.takeover.savedPath
+	a.takeover.savedPath = path
+	a.takeover.mutex.Unlock()
+	return removeResultFile(previousPath)
 }
 
 // saveFetchedResults writes the cache to the data directory, and returns the results if it cannot.
@@ -141,7 +184,7 @@ func (a *agent) saveFetchedResults() (unsaved []core.FetchedResult) {
 	if a.config.DataDirectory == "" {
 		return unsaved
 	}
-	if err := a.writeResultFile(a.files.fetched, "saving fetched results", unsaved); err != nil {
+	if _, err := a.writeResultFile(a.files.fetched, fetchedLogMessage, unsaved); err != nil {
 		a.config.Logger.Error("cannot save the fetched results", "error", err)
 		return unsaved
 	}
@@ -157,38 +200,77 @@ func (a *agent) loadResults() error {
 	if err := os.MkdirAll(a.config.DataDirectory, 0o700); err != nil {
 		return fmt.Errorf("--data-dir: %w", err)
 	}
-	legacy, err := a.readLegacyResults()
+	a.Update(func(_ protocol.Time, host *core.Host) { host.MayLackResults = true }) // Until the first LeaseGranted.
+	a.takeover.mutex.Lock()
+	defer a.takeover.mutex.Unlock()
+	return a.loadResultsLocked(true)
+}
+
+// readNewResultFiles reads the files with prefix that are not in takeoverState.loadedPaths.
+func (a *agent) readNewResultFiles(prefix string) (paths []string, results []core.UnfetchedResult, err error) {
+	if paths, err = listPaths(prefix); err != nil {
+		return nil, nil, err
+	}
+	paths = slices.DeleteFunc(paths, func(path string) bool { return slices.Contains(a.takeover.loadedPaths, path) })
+	for _, path := range paths {
+		fileResults, err := a.readResultFile(path)
+		if err != nil {
+			return nil, nil, err
+		}
+		results = append(results, fileResults...)
+	}
+	return paths, results, nil
+}
+
+// loadResultsLocked requires takeoverState.mutex.
+func (a *agent) loadResultsLocked(includesLegacy bool) error {
+	a.announceResultsLocked()
+	unfetchedPaths, unfetched, err := a.readNewResultFiles(a.files.unfetched)
 	if err != nil {
 		return err
 	}
-	unfetched, err := a.readResultFile(a.files.unfetched)
+	fetchedPaths, fetched, err := a.readNewResultFiles(a.files.fetched)
 	if err != nil {
 		return err
+	}
+	var legacy []core.UnfetchedResult
+	if includesLegacy {
+		if legacy, err = a.readLegacyResults(); err != nil {
+			return err
+		}
 	}
 	for index := range legacy {
 		legacy[index].IsLegacy = true
 	}
 	unfetched = append(legacy, unfetched...)
-	fetched, err := a.readResultFile(a.files.fetched)
-	if err != nil {
-		return err
-	}
 	a.Update(func(now protocol.Time, host *core.Host) {
 		for index := range unfetched {
 			host.RestoreResult(&unfetched[index])
 		}
 		host.RestoreFetchedResults(now, fetched)
 	})
-	if err := removeResultFile(a.files.fetched); err != nil { // A failed start must leave the unfetched results.
+	// A failed start must leave the unfetched results, so their files are removed last.
+	a.takeover.loadedPaths = slices.Concat(a.takeover.loadedPaths, fetchedPaths, unfetchedPaths)
+	if err := removeResultFiles(fetchedPaths); err != nil {
 		return err
 	}
 	if len(legacy) > 0 {
-		err = a.markLegacyResultsLoaded()
-	} else {
-		err = removeResultFile(a.files.legacy) // It may be damaged.
+		if err := a.markLegacyResultsLoaded(); err != nil {
+			return err
+		}
 	}
-	if err != nil {
+	if err := removeResultFiles(a.takeover.loadedPaths); err != nil {
 		return err
 	}
-	return removeResultFile(a.files.unfetched)
+	a.takeover.loadedPaths = nil
+	return nil
+}
+
+func removeResultFiles(paths []string) error {
+	for _, path := range paths {
+		if err := removeResultFile(path); err != nil {
+			return err
+		}
+	}
+	return nil
 }

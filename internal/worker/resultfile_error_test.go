@@ -24,5 +24,5 @@ func TestUnreadableLegacyResultFileIsKept(t *testing.T) {
 	require.NoError(t, os.Mkdir(a.files.legacy, 0o700))
 	require.ErrorContains(t, a.loadResults(), "--data-dir")
 	require.DirExists(t, a.files.legacy)
-	require.FileExists(t, a.files.unfetched)
+	require.FileExists(t, a.takeover.savedPath)
 }

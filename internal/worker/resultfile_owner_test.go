@@ -31,6 +31,7 @@ func loadAgent(t *testing.T, directory, clusterID, name string) *agent {
 	loop, err := eventloop.NewAdaptive(0)
 	require.NoError(t, err)
 	a := newAgent(&config, loop)
+	t.Cleanup(a.takeover.releaseLock)
 	require.NoError(t, a.loadResults())
 	return a
 }
@@ -61,9 +62,12 @@ func TestSavedResultsAreLoadedOnlyByTheSameClusterAndName(t *testing.T) {
 		a.host.RestoreFetchedResults(0, []core.FetchedResult{result})
 		require.NoError(t, a.saveResults())
 		require.Empty(t, a.saveFetchedResults())
+		a.takeover.releaseLock()
 	}
 	for _, owner := range owners {
-		host, expected := loadAgent(t, directory, owner[0], owner[1]).host, []string{owner[0] + owner[1]}
+		a := loadAgent(t, directory, owner[0], owner[1])
+		a.takeover.releaseLock()
+		host, expected := a.host, []string{owner[0] + owner[1]}
 		require.Equal(t, expected, listResultBodies(host.ListUnfetchedResults(0)))
 		require.Equal(t, expected, listResultBodies(host.ListFetchedResults(0)))
 	}

@@ -54,7 +54,7 @@ func (a *agent) shutDown(ctx context.Context) {
 	} else if hasResults {
 		logger.Error("no client can fetch the unfetched results, and they are not saved in --data-dir; dropping them")
 	} else if a.config.DataDirectory != "" && ctx.Err() == nil {
-		if err := removeResultFile(a.files.unfetched); err != nil {
+		if err := a.saveResults(); err != nil { // No result remains, so it only removes the file.
 			logger.Error("cannot remove the saved results", "error", err)
 		}
 	}
@@ -78,11 +78,6 @@ func (a *agent) saveAndWaitForCommits(ctx context.Context, isOverdue func() bool
 	}
 	a.config.Logger.Warn("waiting for the guards to commit the last completions", "save_error", err)
 	a.waitForGateways(ctx, mayExit)
-	hasResults := false
-	a.Update(func(_ protocol.Time, host *core.Host) { hasResults = host.HasUnfetchedResult() })
-	if !hasResults {
-		return removeResultFile(a.files.unfetched)
-	}
 	return a.saveResults()
 }
 

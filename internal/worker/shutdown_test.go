@@ -2,7 +2,6 @@ package worker
 
 import (
 	"context"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -34,6 +33,12 @@ func startWorkerWithResult(t *testing.T, guards *fakeGuards) (resultPath string,
 	return newResultFiles(&config).unfetched, terminate, exited
 }
 
+func requireOneResultFile(t *testing.T, prefix string) {
+	paths, err := listPaths(prefix)
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+}
+
 func TestDrainedWorkerLeavesItsResultsToItsNextProcessInAFullStop(t *testing.T) {
 	resultPath, terminate, exited := startDrainedWorker(t, startFakeGuards(t, 1))
 	terminate()
@@ -43,7 +48,7 @@ func TestDrainedWorkerLeavesItsResultsToItsNextProcessInAFullStop(t *testing.T) 
 	case <-time.After(5 * time.Second):
 		t.Fatal("the worker waits for gateways that have stopped")
 	}
-	require.FileExists(t, resultPath)
+	requireOneResultFile(t, resultPath)
 }
 
 func TestDrainedWorkerWaitsThroughAnOutageDuringAScaleDown(t *testing.T) {
@@ -56,7 +61,7 @@ func TestDrainedWorkerWaitsThroughAnOutageDuringAScaleDown(t *testing.T) {
 			guards.updateState(func() { guards.hasGateway, guards.silent[0] = role == pki.RoleGateway, role == pki.RoleGuard })
 			terminate()
 			require.Eventually(t, func() bool {
-				paths, _ := filepath.Glob(resultPath)
+				paths, _ := listPaths(resultPath)
 				return len(paths) > 0
 			}, testTimeout, time.Millisecond)
 			if role == pki.RoleGateway {
@@ -79,7 +84,7 @@ func TestStoppingWorkerOutlastsTheSessionOfACompletion(t *testing.T) {
 	terminate()
 	require.NoError(t, <-exited)
 	require.Greater(t, time.Since(start), 2*protocol.SessionTimeout)
-	require.FileExists(t, resultPath)
+	requireOneResultFile(t, resultPath)
 }
 
 func TestStoppingWorkerWaitsForACommitThroughAGuardOutage(t *testing.T) {
@@ -93,12 +98,12 @@ func TestStoppingWorkerWaitsForACommitThroughAGuardOutage(t *testing.T) {
 			terminate()
 			require.Never(t, func() bool { return len(exited) > 0 }, 4*commitTimeout, shutdownPollInterval)
 			require.Eventually(t, func() bool {
-				paths, _ := filepath.Glob(resultPath)
+				paths, _ := listPaths(resultPath)
 				return len(paths) > 0
 			}, testTimeout, time.Millisecond, "the results are saved before the wait")
 			guards.updateState(func() { guards.silent[0], guards.hasSilentShard = false, false })
 			require.NoError(t, <-exited)
-			require.FileExists(t, resultPath)
+			requireOneResultFile(t, resultPath)
 		})
 	}
 }

@@ -3,24 +3,36 @@ package worker
 import (
 	"context"
 	"errors"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/floorguard/floorguard/internal/base/wait"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/worker/core"
 )
 
-// takeoverState tracks a process that started before its predecessor had saved its results and exited.
-type takeoverState struct {
-	// wasNameInUse is set from a LeaseNameInUse until the load at the next LeaseGranted has ended.
-	wasNameInUse    atomic.Bool
-	wasLeaseGranted atomic.Bool
+// fileRetryInterval is the time from a failed load or transfer to the next attempt.
+const fileRetryInterval = 10 * time.Second
 
-	mutex             sync.Mutex // is held during a load, and protects isLoadingDisabled
+// takeoverState coordinates the processes of one worker that share a data directory. Gateways ask only the process
+// that has the name, so the others pass their results to it in files.
+type takeoverState struct {
+	// hasName is set from the load at a LeaseGranted until the loss of the registration.
+	hasName atomic.Bool
+	// mayHaveResults is set by announceResults, even if it cannot acquire lock.
+	mayHaveResults atomic.Bool
+
+	mutex             sync.Mutex // is held during a load or a transfer, and protects the fields below
 	isLoadingDisabled bool
+	// nextLoadAt and nextTransferAt are set after an error.
+	nextLoadAt, nextTransferAt time.Time
+	// loadedPaths are the files that are loaded and not yet removed.
+	loadedPaths []string
+	lock        processLock
+	// savedPath is the file of the last saveResults, whose results are also in memory.
+	savedPath string
 }
 
 // disableLoading must precede saveResults, because loadPredecessorResults removes the files.
@@ -30,76 +42,144 @@ func (s *takeoverState) disableLoading() {
 	s.isLoadingDisabled = true
 }
 
-// loadResultsAfterTakeover loads the files when the guard grants a name that another process held.
+// releaseLock must follow the last save.
+func (s *takeoverState) releaseLock() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.lock.release()
+}
+
+// announceResults acquires the processLock. It must precede each job and each load.
+func (a *agent) announceResults() {
+	if a.config.DataDirectory != "" && !a.takeover.mayHaveResults.Load() {
+		a.takeover.mutex.Lock()
+		defer a.takeover.mutex.Unlock()
+		a.announceResultsLocked()
+	}
+}
+
+// announceResultsLocked requires takeoverState.mutex, as do the other methods of this file with that suffix.
+func (a *agent) announceResultsLocked() {
+	if a.takeover.mayHaveResults.Swap(true) {
+		return
+	}
+	var err error
+	if a.takeover.lock, err = acquireProcessLock(a.files.lock); err != nil {
+		a.config.Logger.Error("cannot lock a file in --data-dir", "error", err)
+	}
+}
+
+// hasOtherProcessLocked reports whether another process of this worker may have results in memory.
+func (a *agent) hasOtherProcessLocked() bool {
+	paths, err := listPaths(a.files.lock)
+	return err != nil || slices.ContainsFunc(paths, func(path string) bool {
+		return path != a.takeover.lock.path && probeProcessLock(path)
+	})
+}
+
+// loadResultsAfterTakeover loads the files when this process gets the name, and writes them when another has it.
 func (a *agent) loadResultsAfterTakeover(leases []protocol.Lease) {
 	hasState := func(state protocol.LeaseState) bool {
 		return slices.ContainsFunc(leases, func(lease protocol.Lease) bool { return lease.State == state })
 	}
-	if hasState(protocol.LeaseNameInUse) {
-		a.takeover.wasNameInUse.Store(true)
-	} else if hasState(protocol.LeaseGranted) {
-		a.loadResultsDuringTakeover()
-		a.takeover.wasNameInUse.Store(false)
-		a.takeover.wasLeaseGranted.Store(true)
+	isGranted, isNameInUse := hasState(protocol.LeaseGranted), hasState(protocol.LeaseNameInUse)
+	if a.config.DataDirectory == "" || isGranted && a.takeover.hasName.Load() ||
+		!isGranted && !isNameInUse && !hasState(protocol.LeaseUnknown) {
+		return
 	}
+	a.takeover.mutex.Lock()
+	defer a.takeover.mutex.Unlock()
+	if isGranted {
+		a.loadPredecessorResultsLocked()
+	} else {
+		a.Update(func(_ protocol.Time, host *core.Host) { host.MayLackResults = true })
+		if isNameInUse {
+			a.transferResultsLocked()
+		}
+	}
+	a.takeover.hasName.Store(isGranted)
 }
 
-// loadResultsDuringTakeover must precede a gateway's first frame: gateways see the registration before LeaseGranted.
-func (a *agent) loadResultsDuringTakeover() {
-	if a.takeover.wasNameInUse.Load() {
-		a.loadPredecessorResults()
+// transferResultsLocked moves the results of a superseded process to files, for whichever process has the name next.
+func (a *agent) transferResultsLocked() {
+	state := &a.takeover
+	if !state.mayHaveResults.Load() || state.isLoadingDisabled || time.Now().Before(state.nextTransferAt) ||
+		!a.hasOtherProcessLocked() {
+		return
 	}
+	// The agent's mutex is held throughout, so that no result changes. No registered worker waits for it.
+	a.Update(func(now protocol.Time, host *core.Host) {
+		if host.HasRegisteredWorker() || host.GetOpenJobCount() > 0 {
+			return
+		}
+		path, err := a.writeResultFile(a.files.unfetched, unfetchedLogMessage, host.ListUnfetchedResults(now))
+		if err == nil {
+			_, err = a.writeResultFile(a.files.fetched, fetchedLogMessage, host.ListFetchedResults(now))
+		}
+		if err != nil {
+			err = errors.Join(err, removeResultFile(path))
+			a.config.Logger.Error("cannot save the results for the process that has the name", "error", err)
+			state.nextTransferAt = time.Now().Add(fileRetryInterval)
+			return
+		}
+		host.RemoveResults()
+		state.lock.release()
+		state.mayHaveResults.Store(false)
+	})
+}
+
+// loadResultsDuringTakeover precedes a gateway's first frame: gateways see the registration before LeaseGranted.
+func (a *agent) loadResultsDuringTakeover() {
+	if a.config.DataDirectory == "" || a.takeover.hasName.Load() {
+		return
+	}
+	a.takeover.mutex.Lock()
+	defer a.takeover.mutex.Unlock()
+	a.tryLoadResultsLocked()
 }
 
 // pollPredecessorResults loads the files that a predecessor saves after its lease has expired, as after a pause.
 func (a *agent) pollPredecessorResults(ctx context.Context) {
 	for ctx.Err() == nil && a.config.DataDirectory != "" {
-		if a.takeover.wasLeaseGranted.Load() && !a.takeover.wasNameInUse.Load() {
-			a.loadPredecessorResults()
-		}
+		a.loadPredecessorResults()
 		wait.Sleep(ctx, maxTimerInterval)
 	}
 }
 
-// loadPredecessorResults leaves the files to the next start after an error, so that none is loaded repeatedly.
+// loadPredecessorResults has no effect unless this process has the name.
 func (a *agent) loadPredecessorResults() {
 	a.takeover.mutex.Lock()
 	defer a.takeover.mutex.Unlock()
-	if a.takeover.isLoadingDisabled || a.config.DataDirectory == "" {
-		return
+	if a.takeover.hasName.Load() {
+		a.loadPredecessorResultsLocked()
 	}
-	var legacyErr error
-	if a.takeover.wasNameInUse.Load() {
-		if _, err := os.Stat(a.files.legacy); err == nil { // The predecessor is of release 0.3.0.
-			legacyErr = a.loadResults()
+}
+
+// loadPredecessorResultsLocked probes the locks before it lists the files, because a process saves before it unlocks.
+func (a *agent) loadPredecessorResultsLocked() {
+	mayLackResults := a.hasOtherProcessLocked()
+	if !a.tryLoadResultsLocked() {
+		mayLackResults = mayLackResults || !a.takeover.nextLoadAt.IsZero()
+		for _, prefix := range []string{a.files.unfetched, a.files.fetched} {
+			paths, err := listPaths(prefix)
+			mayLackResults = mayLackResults || err != nil ||
+				slices.ContainsFunc(paths, func(path string) bool { return path != a.takeover.savedPath })
 		}
 	}
-	err := errors.Join(
-		legacyErr,
-		a.consumeResultFile(a.files.unfetched, restoreUnfetchedResults),
-		a.consumeResultFile(a.files.fetched, (*core.Host).RestoreFetchedResults),
-	)
+	mayLackResults = mayLackResults || a.hasOtherProcessLocked() // A starting process may have just taken the files.
+	a.Update(func(_ protocol.Time, host *core.Host) { host.MayLackResults = mayLackResults })
+}
+
+// tryLoadResultsLocked waits for fileRetryInterval after an error, which may be transient.
+func (a *agent) tryLoadResultsLocked() (isLoaded bool) {
+	if a.takeover.isLoadingDisabled || time.Now().Before(a.takeover.nextLoadAt) {
+		return false
+	}
+	err := a.loadResultsLocked(!a.takeover.hasName.Load() || !a.takeover.nextLoadAt.IsZero())
+	a.takeover.nextLoadAt = time.Time{}
 	if err != nil {
-		a.takeover.isLoadingDisabled = true
+		a.takeover.nextLoadAt = time.Now().Add(fileRetryInterval)
 		a.config.Logger.Error("cannot load the results that the previous process saved", "error", err)
 	}
-}
-
-func restoreUnfetchedResults(host *core.Host, _ protocol.Time, results []core.UnfetchedResult) {
-	for index := range results {
-		host.RestoreResult(&results[index])
-	}
-}
-
-// consumeResultFile removes path only if it has read it, because the predecessor may create it at any time.
-func (a *agent) consumeResultFile(path string, restore func(*core.Host, protocol.Time, []core.UnfetchedResult)) error {
-	if info, _ := os.Stat(path); info == nil {
-		return nil
-	}
-	results, err := a.readResultFile(path)
-	if err != nil {
-		return err
-	}
-	a.Update(func(now protocol.Time, host *core.Host) { restore(host, now, results) })
-	return removeResultFile(path)
+	return err == nil
 }

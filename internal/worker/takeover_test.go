@@ -13,7 +13,7 @@ import (
 	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/net/transport"
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
+	"github.com/floorguard/floorguard/internal/worker/core"
 )
 
 func TestOverlappingProcessLoadsTheResultsOfItsPredecessor(t *testing.T) {
@@ -26,7 +26,7 @@ func TestOverlappingProcessLoadsTheResultsOfItsPredecessor(t *testing.T) {
 	first.host.RestoreResult(&result)
 	require.NoError(t, first.saveResults())
 	sendLease(protocol.LeaseNameInUse)
-	require.FileExists(t, first.files.unfetched)
+	require.FileExists(t, first.takeover.savedPath)
 	sendLease(protocol.LeaseGranted)
 	require.Equal(t, []string{"body"}, listResultBodies(next.host.ListUnfetchedResults(0)))
 
@@ -34,7 +34,7 @@ func TestOverlappingProcessLoadsTheResultsOfItsPredecessor(t *testing.T) {
 	require.NoError(t, next.saveResults())
 	sendLease(protocol.LeaseNameInUse)
 	sendLease(protocol.LeaseGranted)
-	require.FileExists(t, next.files.unfetched, "a stopping process keeps its own file")
+	require.FileExists(t, next.takeover.savedPath, "a stopping process keeps its own file")
 }
 
 // newPredecessor returns an earlier process of next. It has an unsaved result of ticket 1.
@@ -83,15 +83,25 @@ func TestResultsThatAreSavedAfterTheTakeoverAreLoaded(t *testing.T) {
 }
 
 func TestUnsavedResultOfAPausedPredecessorIsNotExpired(t *testing.T) {
-	const reason = "a result that the predecessor still holds is reported as expired"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		guards := startFakeGuards(t, 1)
-		next := guards.startWorker(func(*Config) {})
-		hosted := guards.waitForWorker("w", protocol.WorkerHealthy)
-		require.True(t, newPredecessor(t, next).host.HasUnfetchedResult())
-		gateway := guards.dialWorker(pki.RoleGateway, hosted.Registration.Address)
-		require.NotEqual(t, protocol.ChunkExpired, readSavedResult(t, gateway, hosted.Incarnation).Kind, reason)
-	})
+	guards := startFakeGuards(t, 1)
+	var predecessor *agent
+	guards.startWorker(func(config *Config) { predecessor = newPredecessor(t, &runningWorker{config: *config}) })
+	hosted := guards.waitForWorker("w", protocol.WorkerHealthy)
+	gateway := guards.dialWorker(pki.RoleGateway, hosted.Registration.Address)
+	require.Equal(t, protocol.ChunkWrongWorker, readSavedResult(t, gateway, hosted.Incarnation).Kind)
+
+	var chunk protocol.Chunk
+	gateway.Send(protocol.FrameRead, &protocol.Read{Worker: hosted.Incarnation, Ticket: 2, IsOriginalWorker: true})
+	readFrame(t, gateway, protocol.FrameChunk, &chunk)
+	require.Equal(t, protocol.ChunkExpired, chunk.Kind, "no predecessor has a result of this registration")
+
+	require.NoError(t, predecessor.takeover.lock.file.Close()) // As in a crash.
+	deadline := time.Now().Add(testTimeout)
+	for readSavedResult(t, gateway, hosted.Incarnation).Kind != protocol.ChunkExpired {
+		require.True(t, time.Now().Before(deadline), "the result of a crashed process does not expire")
+		time.Sleep(shutdownPollInterval)
+	}
+	require.NoFileExists(t, predecessor.takeover.lock.path)
 }
 
 func TestTakeoverLoadsALegacyResultFile(t *testing.T) {
@@ -100,4 +110,94 @@ func TestTakeoverLoadsALegacyResultFile(t *testing.T) {
 	require.NoError(t, os.Rename(writeLegacyResultFile(t, newSavedResult("old")), next.files.legacy))
 	next.loadResultsAfterTakeover([]protocol.Lease{{State: protocol.LeaseGranted}})
 	require.Equal(t, []string{"old"}, listResultBodies(next.host.ListUnfetchedResults(0)))
+}
+
+func TestTakeoverLoadsALegacyResultFileThatAnotherWorkerHasMoved(t *testing.T) {
+	directory := t.TempDir()
+	next := loadAgent(t, directory, "cluster", "w")
+	next.loadResultsAfterTakeover([]protocol.Lease{{State: protocol.LeaseNameInUse}})
+	require.NoError(t, os.Rename(writeLegacyResultFile(t, newSavedResult("old")), next.files.legacy))
+	loadAgent(t, directory, "cluster", "other")
+	next.loadResultsAfterTakeover([]protocol.Lease{{State: protocol.LeaseGranted}})
+	require.Equal(t, []string{"old"}, listResultBodies(next.host.ListUnfetchedResults(0)))
+}
+
+// loadSupersededAgent returns two processes of one worker. superseded had an unfetched result, "superseded", and a
+// fetched one, "cached", when it lost the name to replacement.
+func loadSupersededAgent(t *testing.T, directory string) (superseded, replacement *agent) {
+	superseded, replacement = loadAgent(t, directory, "cluster", "w"), loadAgent(t, directory, "cluster", "w")
+	superseded.loadResultsAfterTakeover([]protocol.Lease{{State: protocol.LeaseGranted}})
+	result, cached := newSavedResult("superseded"), newSavedResult("cached")
+	cached.Key.Ticket = 3
+	superseded.host.RestoreResult(&result)
+	superseded.host.RestoreFetchedResults(0, []core.FetchedResult{cached})
+	replacement.loadResultsAfterTakeover([]protocol.Lease{{State: protocol.LeaseGranted}})
+	superseded.loadResultsAfterTakeover([]protocol.Lease{{State: protocol.LeaseNameInUse}})
+	return superseded, replacement
+}
+
+func TestSecondSaveKeepsTheResultsOfAnotherProcess(t *testing.T) {
+	directory := t.TempDir()
+	superseded, replacement := loadSupersededAgent(t, directory)
+	result := newSavedResult("replacement")
+	result.Key.Ticket = 2
+	replacement.host.RestoreResult(&result)
+	for _, process := range []*agent{replacement, superseded} {
+		process.takeover.disableLoading()
+		require.NoError(t, process.saveResults())
+	}
+	bodies := listResultBodies(loadAgent(t, directory, "cluster", "w").host.ListUnfetchedResults(0))
+	require.Equal(t, []string{"superseded", "replacement"}, bodies)
+}
+
+func TestSaveWithoutResultsRemovesOnlyTheFileOfItsProcess(t *testing.T) {
+	directory := t.TempDir()
+	first, second := loadAgent(t, directory, "cluster", "w"), loadAgent(t, directory, "cluster", "w")
+	firstResult, secondResult := newSavedResult("first"), newSavedResult("second")
+	secondResult.Key.Ticket = 2
+	first.host.RestoreResult(&firstResult)
+	second.host.RestoreResult(&secondResult)
+	require.NoError(t, first.saveResults())
+	require.NoError(t, second.saveResults())
+	first.host.RemoveResults()
+	require.NoError(t, first.saveResults())
+	host := loadAgent(t, directory, "cluster", "w").host
+	require.Equal(t, []string{"second"}, listResultBodies(host.ListUnfetchedResults(0)))
+}
+
+func TestReplacementLoadsTheResultsOfARunningSupersededProcess(t *testing.T) {
+	superseded, replacement := loadSupersededAgent(t, t.TempDir())
+	require.True(t, replacement.host.MayLackResults)
+	superseded.loadPredecessorResults()
+	replacement.loadPredecessorResults()
+	require.Equal(t, []string{"superseded"}, listResultBodies(replacement.host.ListUnfetchedResults(0)))
+	require.Equal(t, []string{"cached"}, listResultBodies(replacement.host.ListFetchedResults(0)))
+	require.False(t, replacement.host.MayLackResults)
+	require.False(t, superseded.host.HasRetainedOutput())
+}
+
+func TestSupersededProcessThatRegainsTheNameReloadsItsResults(t *testing.T) {
+	superseded, _ := loadSupersededAgent(t, t.TempDir())
+	superseded.loadResultsAfterTakeover([]protocol.Lease{{State: protocol.LeaseGranted}})
+	require.Equal(t, []string{"superseded"}, listResultBodies(superseded.host.ListUnfetchedResults(0)))
+	require.True(t, probeProcessLock(superseded.takeover.lock.path))
+}
+
+func TestStoppingProcessDoesNotExpireTheResultsOfAnUnloadedFile(t *testing.T) {
+	_, replacement := loadSupersededAgent(t, t.TempDir())
+	replacement.takeover.disableLoading()
+	replacement.loadPredecessorResults()
+	require.True(t, replacement.host.MayLackResults)
+}
+
+func TestLoadIsRepeatedAfterAnError(t *testing.T) {
+	_, replacement := loadSupersededAgent(t, t.TempDir())
+	require.NoError(t, os.Mkdir(replacement.files.unfetched, 0o700))
+	replacement.loadPredecessorResults()
+	require.True(t, replacement.host.MayLackResults)
+	require.NoError(t, os.Remove(replacement.files.unfetched))
+	replacement.takeover.nextLoadAt = time.Now()
+	replacement.loadPredecessorResults()
+	require.True(t, replacement.host.HasUnfetchedResult())
+	require.False(t, replacement.host.MayLackResults)
 }

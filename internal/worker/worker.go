@@ -58,6 +58,7 @@ func Run(ctx context.Context, config Config) error {
 	start := func(run func(context.Context)) { group.Go(func() error { run(serving); return nil }) }
 
 	a := newAgent(&config, loop)
+	defer a.takeover.releaseLock()
 	if err := a.loadResults(); err != nil {
 		return err
 	}

@@ -98,6 +98,7 @@ func (w *WorkerClient) sendReads(link *Link) {
 func (w *WorkerClient) sendRead(request *Request) {
 	call, offset := &request.call, request.getReadOffset()
 	maxBytes := uint64(w.output.GetMaxChunkBytes(request))
+	original := w.catalog.GetWorker(request.Status.Worker)
 	w.output.SendToWorker(call.link, protocol.FrameRead, &protocol.Read{
 		Handle:    call.handle,
 		Worker:    call.incarnation,
@@ -108,6 +109,8 @@ func (w *WorkerClient) sendRead(request *Request) {
 		IsFirst:   !request.hasRead,
 		Recipient: request.getRecipient(),
 		MaxBytes:  maxBytes,
+
+		IsOriginalWorker: original != nil && original.Incarnation == call.incarnation,
 	})
 	call.link.reads.recordRead(w.now)
 	request.hasRead = true

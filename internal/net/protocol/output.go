@@ -30,6 +30,8 @@ type Read struct {
 	Offset uint64
 	// IsFirst marks a client request's first Read. An Ack with HasRead follows its last.
 	IsFirst bool
+	// IsOriginalWorker says that Worker ran the ticket, and is not a later registration of its name.
+	IsOriginalWorker bool
 	// Recipient identifies that request, whose Reads and Ack can use different connections.
 	Recipient uint64
 	// MaxBytes, unless 0, shortens the range, except in a response or an error object of one block.
@@ -44,7 +46,7 @@ func (r *Read) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Ticket)
 	codec.Uint(c, &r.Tenant)
 	codec.Uint(c, &r.Offset)
-	codec.Flags(c, &r.IsFirst)
+	codec.Flags(c, &r.IsFirst, &r.IsOriginalWorker)
 	codec.Uint(c, &r.Recipient)
 	codec.Uint(c, &r.MaxBytes)
 }

@@ -72,7 +72,7 @@ func (h *Host) pushEvents(target attachment, stream *output, offset uint64, even
 func (h *Host) HandleRead(now protocol.Time, session *Session, read *protocol.Read) {
 	chunk := protocol.Chunk{Kind: protocol.ChunkExpired}
 	switch found := h.store.findForRead(now, session, read); {
-	case found == nil && h.byIncarnation[read.Worker] == nil:
+	case found == nil && (h.byIncarnation[read.Worker] == nil || h.MayLackResults && !read.IsOriginalWorker):
 		chunk.Kind = protocol.ChunkWrongWorker
 	case found == nil:
 	case found.job != nil && !found.job.acceptsClients(): // A cancellation's bill depends on no later Chunk.

@@ -88,6 +88,9 @@ type Host struct {
 	// RefusesTransfers says that the process is about to exit. A Read of an output of several blocks
 	// then gets protocol.ChunkWrongWorker, so that its gateway asks the next process.
 	RefusesTransfers bool
+	// MayLackResults says that another process, or a file, may have results of earlier registrations. A Read of such a
+	// result that is missing gets protocol.ChunkWrongWorker, so that its gateway asks again.
+	MayLackResults bool
 
 	limits         Limits
 	newIncarnation func() protocol.Incarnation

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -72,6 +73,11 @@ func (h *Host) HandleLeases(now protocol.Time, leases []protocol.Lease) {
 		worker.Lease = lease
 		worker.registered = worker.registered || lease.State == protocol.LeaseGranted
 	}
+}
+
+// HasRegisteredWorker reports whether the current incarnation of any hosted worker was granted a lease.
+func (h *Host) HasRegisteredWorker() bool {
+	return slices.ContainsFunc(h.workers, func(worker *Worker) bool { return worker.registered })
 }
 
 // renewIncarnation requires that the worker has no open jobs.

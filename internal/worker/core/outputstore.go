@@ -340,6 +340,16 @@ func (h *Host) RestoreResult(saved *UnfetchedResult) {
 	h.store.retain(restored, saved.Result.Expiry)
 }
 
+// RemoveResults removes the finished outputs and empties the cache.
+func (h *Host) RemoveResults() {
+	for _, stored := range h.store.outputs {
+		if stored.job == nil {
+			h.store.remove(stored)
+		}
+	}
+	h.store.cache = resultcache.New(h.limits.ResultCacheBytes)
+}
+
 // FetchedResult is an entry of the cache. A gateway has written it, but its client may not have received it.
 type FetchedResult = UnfetchedResult
 
