@@ -153,6 +153,10 @@ func (w *WorkerClient) handleReadAnswer(request *Request, chunk *protocol.Chunk)
 		w.unlinkCall(request)
 		w.retryCall(request, silentRedialDelay)
 		return
+	case chunk.Kind == protocol.ChunkExpired && request.phase == phaseFetching &&
+		w.catalog.MayHaveRemoteResults(request.Status.Worker):
+		w.failFetch(request)
+		return
 	case chunk.Kind != protocol.ChunkRead:
 		call.outputExpired = true
 	case !request.isStreamed() && chunk.Offset == 0 && chunk.RemainingBytes == 0:

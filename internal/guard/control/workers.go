@@ -176,7 +176,7 @@ func (u *workerUpdates) isFull() bool { return u.bytes > maxWorkerBytesPerChange
 
 func (u *workerUpdates) put(worker catalog.Worker) {
 	u.change.Workers = append(u.change.Workers, worker)
-	u.bytes += 40 + len(worker.Name) + len(worker.Model) + len(worker.Address)
+	u.bytes += 40 + len(worker.Name) + len(worker.Model) + len(worker.Address) + 12*len(worker.Predecessors)
 }
 
 // putRenewed logs a change of silence alone in its short form.
@@ -320,7 +320,7 @@ func (l *Leader) registerWorkers(updates *workerUpdates) {
 		worker := catalog.Worker{ID: change.LastWorkerID, Incarnation: heartbeat.Incarnation, Registration: registration,
 			ModelID: model, Health: heartbeat.Health}
 		if previous := tracker.byName[registration.Name]; previous != nil {
-			worker.Succeed(previous, change.Elapsed)
+			worker.Succeed(previous, change.Elapsed, l.catalog.Settings.RequestIDRetention)
 			change.RemovedWorkers = append(change.RemovedWorkers, previous.ID)
 		}
 		tracker.renewals[worker.ID] = renewal{

@@ -67,7 +67,8 @@ const (
 	ChunkRead
 	// ChunkExpired says that the worker does not have the output, and never will.
 	ChunkExpired
-	// ChunkWrongWorker says that this process has neither the output nor that incarnation, or is about to exit.
+	// ChunkWrongWorker says that this process has neither the output nor that incarnation, is about to exit, or
+	// may still get the output from another process.
 	ChunkWrongWorker
 )
 

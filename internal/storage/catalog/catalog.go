@@ -19,12 +19,13 @@ const (
 	formatVersion          = 1
 	silencesFormatVersion  = 2
 	suspectsFormatVersion  = 3
-	restoreFormatVersion   = 4 // adds Restore, Ownerships, ChecksReservations, 8 predecessors and PrefillTokenTime
-	fencingFormatVersion   = 5 // adds the fencing tokens, Worker.ResultRetention and Worker.Predecessors
-	heldSlotsFormatVersion = 6 // adds HeldSlots, and key IDs of over 32 bits
-	tenantIDsFormatVersion = 7 // adds TenantIDsEpoch
-	creationsFormatVersion = 8 // adds ShardCreations
-	latestFormatVersion    = 9 // adds UnmergedShards
+	restoreFormatVersion   = 4  // adds Restore, Ownerships, ChecksReservations, 8 predecessors and PrefillTokenTime
+	fencingFormatVersion   = 5  // adds the fencing tokens, Worker.ResultRetention and Worker.Predecessors
+	heldSlotsFormatVersion = 6  // adds HeldSlots, and key IDs of over 32 bits
+	tenantIDsFormatVersion = 7  // adds TenantIDsEpoch
+	creationsFormatVersion = 8  // adds ShardCreations
+	unmergedFormatVersion  = 9  // adds UnmergedShards
+	latestFormatVersion    = 10 // adds Worker.RemotePredecessor
 )
 
 // Change is one control log entry. Each list holds the new values of the
@@ -80,8 +81,10 @@ type Change struct {
 // Code implements codec.Codable.
 func (h *Change) Code(c *codec.Coder) {
 	version := uint8(formatVersion)
-	if len(h.UnmergedShards) > 0 {
+	if slices.ContainsFunc(h.Workers, Worker.hasRemotePredecessor) {
 		version = latestFormatVersion
+	} else if len(h.UnmergedShards) > 0 {
+		version = unmergedFormatVersion
 	} else if len(h.ShardCreations) > 0 {
 		version = creationsFormatVersion
 	} else if h.TenantIDsEpoch != 0 {
@@ -166,7 +169,7 @@ func (h *Change) Code(c *codec.Coder) {
 	} else if c.IsDecoding() {
 		h.ShardCreations = nil
 	}
-	if version >= latestFormatVersion {
+	if version >= unmergedFormatVersion {
 		codec.Slice(c, &h.UnmergedShards)
 	} else if c.IsDecoding() {
 		h.UnmergedShards = nil

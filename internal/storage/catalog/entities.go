@@ -213,7 +213,11 @@ type Worker struct {
 	MissedSince time.Duration
 	// Predecessors, oldest first, are the earlier registrations of this name whose results the worker may have.
 	Predecessors []Predecessor
+	// RemotePredecessor is the last registration before the address changed, or zero. Its process may still run.
+	RemotePredecessor Predecessor
 }
+
+func (w Worker) hasRemotePredecessor() bool { return w.RemotePredecessor.ID != 0 }
 
 func (w Worker) needsRestoreFormat() bool { return w.PrefillTokenTime != 0 }
 
@@ -235,7 +239,8 @@ func (w *Worker) Code(c *codec.Coder) {
 	hasVersion4Predecessors := false
 	hasRetention := w.needsRetentionFormat()
 	hasPrefillTokenTime := w.PrefillTokenTime != 0
-	codec.Flags(c, &w.Drained, &hasVersion4Predecessors, &hasPrefillTokenTime, &hasRetention)
+	hasRemotePredecessor := w.hasRemotePredecessor()
+	codec.Flags(c, &w.Drained, &hasVersion4Predecessors, &hasPrefillTokenTime, &hasRetention, &hasRemotePredecessor)
 	codec.Duration(c, &w.MissedSince)
 	if hasPrefillTokenTime {
 		codec.Duration(c, &w.PrefillTokenTime)
@@ -246,5 +251,10 @@ func (w *Worker) Code(c *codec.Coder) {
 	if hasRetention {
 		codec.Duration(c, &w.ResultRetention)
 		codec.Slice(c, &w.Predecessors)
+	}
+	if hasRemotePredecessor {
+		w.RemotePredecessor.Code(c)
+	} else if c.IsDecoding() {
+		w.RemotePredecessor = Predecessor{}
 	}
 }

@@ -2,6 +2,7 @@ package catalog_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -55,4 +56,20 @@ func TestFormat8HasNoUnmergedShards(t *testing.T) {
 	require.NoError(t, codec.Decode(stored, &decoded))
 	require.Equal(t, creations, decoded.ShardCreations)
 	require.Empty(t, decoded.UnmergedShards)
+}
+
+func TestFormat9HasNoRemotePredecessor(t *testing.T) {
+	change := catalog.Change{Workers: []catalog.Worker{{ID: 2}}, UnmergedShards: []catalog.UnmergedShard{{Shard: 1}}}
+	stored := codec.Append(nil, &change)
+	require.EqualValues(t, 9, stored[0])
+
+	change.Workers[0].RemotePredecessor = catalog.Predecessor{ID: 1, ResultExpiry: time.Minute}
+	encoded := codec.Append(nil, &change)
+	require.EqualValues(t, 10, encoded[0])
+	var decoded catalog.Change
+	require.NoError(t, codec.Decode(encoded, &decoded))
+	require.Equal(t, change.Workers, decoded.Workers)
+	require.Equal(t, change.UnmergedShards, decoded.UnmergedShards)
+	require.NoError(t, codec.Decode(stored, &decoded))
+	require.Equal(t, []catalog.Worker{{ID: 2}}, decoded.Workers)
 }

@@ -31,7 +31,8 @@ const (
 // Predecessor is an earlier registration of a worker's name.
 type Predecessor struct {
 	ID protocol.WorkerID
-	// ResultExpiry is the Elapsed by which its results have expired, or 0 if it was read from format version 4.
+	// ResultExpiry is the Elapsed by which its results have expired without an outage, or 0 if it was read from format
+	// version 4.
 	ResultExpiry time.Duration
 }
 
@@ -73,19 +74,24 @@ func (c *Catalog) HasExpiredRequestIDs(worker *Worker) bool {
 	return c.Elapsed-worker.MissedSince-lastCompletionDelay > c.Settings.RequestIDRetention
 }
 
-// Succeed makes w the next registration of previous, at the lease clock elapsed.
-func (w *Worker) Succeed(previous *Worker, elapsed time.Duration) {
+// Succeed makes w the next registration of previous, at the lease clock elapsed. An outage pauses the retention of
+// results, so a predecessor stays for requestIDRetention past its ResultExpiry.
+func (w *Worker) Succeed(previous *Worker, elapsed, requestIDRetention time.Duration) {
 	w.Drained = previous.Drained && !previous.IsRetired(elapsed)
 	// A registration from format version 4 has no ResultRetention.
 	expiry := max(previous.GetResultExpiry(elapsed), w.GetResultExpiry(elapsed))
 	for index, earlier := range previous.Predecessors {
 		earlier.ResultExpiry = cmp.Or(earlier.ResultExpiry, expiry)
-		if earlier.ResultExpiry >= elapsed || len(previous.Predecessors)-index < minPredecessors {
+		if earlier.ResultExpiry >= elapsed-requestIDRetention || len(previous.Predecessors)-index < minPredecessors {
 			w.Predecessors = append(w.Predecessors, earlier)
 		}
 	}
 	w.Predecessors = append(w.Predecessors, Predecessor{ID: previous.ID, ResultExpiry: expiry})
 	w.Predecessors = w.Predecessors[max(len(w.Predecessors)-maxPredecessors, 0):]
+	w.RemotePredecessor = previous.RemotePredecessor
+	if w.Address != previous.Address {
+		w.RemotePredecessor = Predecessor{ID: previous.ID, ResultExpiry: expiry}
+	}
 }
 
 // FindWorkerOrSuccessor returns the worker with that ID, or the later registration that replaced it, or nil.
@@ -107,9 +113,16 @@ func (c *Catalog) FindWorkerOrSuccessor(id protocol.WorkerID) *Worker {
 func (c *Catalog) IsSuccessorUnknown(id protocol.WorkerID) bool {
 	for index := range c.Workers {
 		listed := c.Workers[index].Predecessors
-		if len(listed) == maxPredecessors && id < listed[0].ID && listed[0].ResultExpiry >= c.Elapsed {
+		if len(listed) == maxPredecessors && id < listed[0].ID &&
+			listed[0].ResultExpiry >= c.Elapsed-c.Settings.RequestIDRetention {
 			return true
 		}
 	}
 	return false
+}
+
+// MayHaveRemoteResults reports whether a process at another address than the successor of id may retain its results.
+func (c *Catalog) MayHaveRemoteResults(id protocol.WorkerID) bool {
+	worker := c.FindWorkerOrSuccessor(id)
+	return worker != nil && id <= worker.RemotePredecessor.ID && c.Elapsed <= worker.RemotePredecessor.ResultExpiry
 }

@@ -32,7 +32,7 @@ func TestPredecessorsOfFormatVersion4AreKept(t *testing.T) {
 	require.Equal(t, expected, restored.Workers)
 
 	successor := catalog.Worker{ID: 10, Registration: protocol.Registration{ResultRetention: time.Hour}}
-	successor.Succeed(&restored.Workers[0], time.Hour)
+	successor.Succeed(&restored.Workers[0], time.Hour, 0)
 	require.Len(t, successor.Predecessors, 3)
 	require.Greater(t, successor.Predecessors[0].ResultExpiry, 2*time.Hour)
 }
@@ -46,9 +46,32 @@ func TestLatestPredecessorsOutlastTheirRetention(t *testing.T) {
 	previous := catalog.Worker{ID: 1}
 	for id := protocol.WorkerID(2); id <= 20; id++ {
 		next := catalog.Worker{ID: id}
-		next.Succeed(&previous, time.Duration(id)*time.Hour)
+		next.Succeed(&previous, time.Duration(id)*time.Hour, 0)
 		previous = next
 	}
 	require.Len(t, previous.Predecessors, 8)
 	require.EqualValues(t, 12, previous.Predecessors[0].ID)
+}
+
+// registerEveryMinute returns the catalog after worker 1 has had successorCount successors.
+func registerEveryMinute(successorCount int) *catalog.Catalog {
+	state := &catalog.Catalog{Settings: catalog.DefaultSettings}
+	worker := catalog.Worker{ID: 1, Registration: protocol.Registration{ResultRetention: time.Minute}}
+	for index := range successorCount {
+		state.Elapsed = time.Duration(index) * time.Minute
+		successor := catalog.Worker{ID: worker.ID + 1, Registration: worker.Registration}
+		successor.Succeed(&worker, state.Elapsed, state.Settings.RequestIDRetention)
+		worker = successor
+	}
+	state.Workers = []catalog.Worker{worker}
+	return state
+}
+
+func TestResultIsFoundAfterManyRegistrationsInALongOutage(t *testing.T) {
+	require.NotNil(t, registerEveryMinute(9).FindWorkerOrSuccessor(1))
+	require.NotNil(t, registerEveryMinute(1024).FindWorkerOrSuccessor(1))
+	state := registerEveryMinute(1025)
+	require.True(t, state.IsSuccessorUnknown(1))
+	state.Elapsed += state.Settings.RequestIDRetention
+	require.False(t, state.IsSuccessorUnknown(1))
 }
