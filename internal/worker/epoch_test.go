@@ -125,7 +125,9 @@ func TestFetchedResultOutlivesANewEpoch(t *testing.T) {
 		var chunk protocol.Chunk
 		readFrame(t, gateway, protocol.FrameChunk, &chunk)
 		require.Equal(t, expected, string(chunk.Data), "DataDirectory %q", directory)
-		require.NoFileExists(t, newResultFiles(&config).fetched)
+		paths, listErr := listPaths(newResultFiles(&config).fetched)
+		require.NoError(t, listErr)
+		require.Empty(t, paths)
 	}
 }
 

@@ -1,8 +1,10 @@
 package worker
 
 import (
+	"context"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,5 +17,18 @@ func TestLegacyResultsSurviveTheStartOfAnotherClustersWorker(t *testing.T) {
 		directory := filepath.Dir(writeLegacyResultFile(t, newSavedResult("old")))
 		loadAgent(t, directory, "second", "other")
 		require.True(t, loadAgent(t, directory, "cluster", "owner").host.HasUnfetchedResult(), reason)
+	})
+}
+
+func TestDrainedWorkerDoesNotWaitForAnotherWorkersLegacyResults(t *testing.T) {
+	const reason = "the worker waits for a result that no gateway will ask it for"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		directory := filepath.Dir(writeLegacyResultFile(t, newSavedResult("old")))
+		loadAgent(t, directory, "cluster", "owner")
+		other := loadAgent(t, directory, "cluster", "other")
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		other.waitForClients(ctx, false, func() bool { return false })
+		require.NoError(t, ctx.Err(), reason)
 	})
 }

@@ -45,6 +45,9 @@ func (a *agent) exchangeLegacyKeys() error {
 	hasResults := false
 	a.Update(func(_ protocol.Time, host *core.Host) {
 		keys, hasResults = host.TakeFetchedLegacyKeys(), host.HasLegacyResult()
+		if hasResults { // A drained worker may wait for the Acks of an idle owner.
+			a.requestAcksLocked()
+		}
 	})
 	err := appendLegacyKeys(a.files.getLegacyKeyPath(), keys)
 	if err == nil && hasResults {

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/eventloop"
 	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -153,4 +154,41 @@ func TestUnfetchedBytesMetricCountsLegacyResults(t *testing.T) {
 		values[family.GetName()] = family.GetMetric()[0].GetGauge().GetValue()
 	}
 	require.Positive(t, values["floorguard_worker_unfetched_result_bytes"])
+}
+
+// chunkRecorder is a core.Sender that keeps the data of the last Chunk.
+type chunkRecorder struct{ data string }
+
+func (r *chunkRecorder) Send(_ protocol.Frame, message codec.Codable) {
+	r.data = string(message.(*protocol.Chunk).Data)
+}
+
+func readOutput(a *agent, read protocol.Read) string {
+	var recorder chunkRecorder
+	a.Update(func(now protocol.Time, host *core.Host) { host.HandleRead(now, core.NewSession(&recorder), &read) })
+	return recorder.data
+}
+
+func TestLegacyResultIsNotServedForAnotherTenantOrBill(t *testing.T) {
+	result := newSavedResult("old")
+	result.Tenant, result.Result.Outcome = 1, protocol.Outcome{PromptTokens: 2, CompletionTokens: 3}
+	for read, expected := range map[protocol.Read]string{
+		{Ticket: 1, Tenant: 1, PromptTokens: 2, CompletionTokens: 3}: "old",
+		{Ticket: 1, Tenant: 9, PromptTokens: 2, CompletionTokens: 3}: "",
+		{Ticket: 1, Tenant: 1, PromptTokens: 9, CompletionTokens: 3}: "",
+		{Ticket: 1, Tenant: 1, PromptTokens: 2, CompletionTokens: 9}: "",
+	} {
+		a := loadAgent(t, filepath.Dir(writeLegacyResultFile(t, result)), "cluster", "w")
+		require.Equal(t, expected, readOutput(a, read), read)
+	}
+}
+
+func TestWorkerWithLegacyResultsRequestsWaitingAcks(t *testing.T) {
+	guards := startFakeGuards(t, 1)
+	guards.startWorker(func(config *Config) {
+		config.DataDirectory = filepath.Dir(writeLegacyResultFile(t, newSavedResult("old")))
+	})
+	hosted := guards.waitForWorker("w", protocol.WorkerHealthy)
+	readFrame(t, guards.dialWorker(pki.RoleGateway, hosted.Registration.Address),
+		protocol.FrameAckRequest, &protocol.AckRequest{})
 }

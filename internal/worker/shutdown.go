@@ -175,14 +175,18 @@ func (a *agent) waitForGateways(ctx context.Context, isDone func(protocol.Time, 
 	for done := false; !done && ctx.Err() == nil; {
 		a.Update(func(_ protocol.Time, host *core.Host) {
 			host.RefusesTransfers = false // An earlier call may have set it.
-			for gateway := range a.gateways {
-				gateway.Send(protocol.FrameAckRequest, &protocol.AckRequest{})
-			}
+			a.requestAcksLocked()
 		})
 		wait.Sleep(ctx, maxTimerInterval)
 		a.Update(func(now protocol.Time, host *core.Host) {
 			done = isDone(now, host)
 			host.RefusesTransfers = done
 		})
+	}
+}
+
+func (a *agent) requestAcksLocked() {
+	for gateway := range a.gateways {
+		gateway.Send(protocol.FrameAckRequest, &protocol.AckRequest{})
 	}
 }

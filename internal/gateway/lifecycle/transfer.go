@@ -111,6 +111,8 @@ func (w *WorkerClient) sendRead(request *Request) {
 		MaxBytes:  maxBytes,
 
 		IsOriginalWorker: original != nil && original.Incarnation == call.incarnation,
+		PromptTokens:     request.Status.Outcome.PromptTokens,
+		CompletionTokens: request.Status.Outcome.CompletionTokens,
 	})
 	call.link.reads.recordRead(w.now)
 	request.hasRead = true

@@ -36,6 +36,8 @@ type Read struct {
 	Recipient uint64
 	// MaxBytes, unless 0, shortens the range, except in a response or an error object of one block.
 	MaxBytes uint64
+	// PromptTokens and CompletionTokens are those of the committed outcome, or 0 for an open ticket.
+	PromptTokens, CompletionTokens uint32
 }
 
 // Code implements codec.Codable.
@@ -49,6 +51,8 @@ func (r *Read) Code(c *codec.Coder) {
 	codec.Flags(c, &r.IsFirst, &r.IsOriginalWorker)
 	codec.Uint(c, &r.Recipient)
 	codec.Uint(c, &r.MaxBytes)
+	codec.Uint(c, &r.PromptTokens)
+	codec.Uint(c, &r.CompletionTokens)
 }
 
 // LargeBodyBytes is the request size from which a worker announces the start of a job with an empty ChunkPushed, so

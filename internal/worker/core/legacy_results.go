@@ -1,6 +1,9 @@
 package core
 
-import "github.com/floorguard/floorguard/internal/worker/resultcache"
+import (
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/worker/resultcache"
+)
 
 // HasLegacyResult reports whether a result with IsLegacy is retained.
 func (h *Host) HasLegacyResult() bool { return h.store.legacyBytes > 0 }
@@ -20,5 +23,15 @@ func (h *Host) RemoveLegacyCopies(fetchedKeys []resultcache.Key) {
 		if stored := h.store.outputs[key]; stored != nil && stored.isLegacy && len(stored.readers) == 0 {
 			h.store.remove(stored)
 		}
+	}
+}
+
+// removeForeignResult removes a result with IsLegacy whose tenant or token counts contradict read. It belongs to a
+// ticket with the same ID in another cluster.
+func (s *outputStore) removeForeignResult(read *protocol.Read) {
+	stored := s.outputs[resultcache.Key{Shard: read.Shard, Ticket: read.Ticket}]
+	if stored != nil && stored.isLegacy && (stored.Tenant != read.Tenant ||
+		stored.Outcome.PromptTokens != read.PromptTokens || stored.Outcome.CompletionTokens != read.CompletionTokens) {
+		s.remove(stored)
 	}
 }

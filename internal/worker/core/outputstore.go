@@ -162,6 +162,7 @@ func (s *outputStore) find(now protocol.Time, tenant protocol.TenantID, key resu
 
 // findForRead is find, and keeps the output for the reader's later Reads.
 func (s *outputStore) findForRead(now protocol.Time, session *Session, read *protocol.Read) *output {
+	s.removeForeignResult(read)
 	found := s.find(now, read.Tenant, resultcache.Key{Shard: read.Shard, Ticket: read.Ticket})
 	if found == &s.cached && (len(found.Blocks) > 0 || found.Stream && read.MaxBytes != 0) {
 		found = s.addCopy(found.key, read.Tenant, &found.Result)
