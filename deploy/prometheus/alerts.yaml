@@ -61,10 +61,12 @@ groups:
           summary: "{{ $labels.group }} lacks a gateway's counts, so missed floors may be hidden"
           runbook: docs/runbooks.md#floorguardcountsincomplete
       - alert: FloorguardNoLeader
-        # Only a guard with a current catalog exports floorguard_reachable_replicas, and it counts itself. The second line
-        # needs all replicas to be down or partitioned, and the third that none of the remaining ones knows a leader.
+        # After a failover, the new leader's first sample can follow the old one's last by two scrape intervals.
+        # Only a guard with a current catalog exports floorguard_reachable_replicas, and it counts itself. The third line
+        # needs all replicas to be down or partitioned, and the fourth that none of the remaining ones knows a leader.
         expr: >
-          max by (group) (floorguard_is_leader) == 0 or max by (group) (floorguard_has_leader) == 0
+          (max by (group) (floorguard_is_leader) == 0 unless on (group) max_over_time(floorguard_is_leader[2m]) == 1)
+          or max by (group) (floorguard_has_leader) == 0
           or max by (group) (floorguard_reachable_replicas) == 0
           or max by (group) (floorguard_has_leader and floorguard_reachable_replicas) == 0
         for: 10s

@@ -235,6 +235,14 @@ tests:
       - {series: 'floorguard_reachable_replicas{group="shard-1",instance="b"}', values: 3x9 stale}
       - {series: 'floorguard_reachable_replicas{group="shard-1",instance="a"}', values: 3x9 0x20}
     alert_rule_test: *unreachable_shard_alerts
+  - name: the new leader of a failover is scraped long after the old one
+    interval: 15s
+    input_series:
+      - {series: 'floorguard_is_leader{group="shard-1",instance="a"}', values: 1x38 stale}
+      - {series: 'floorguard_is_leader{group="shard-1",instance="b"}', values: 0x44 1x9}
+      - {series: 'floorguard_has_leader{group="shard-1",instance="b"}', values: 1x54}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 10m}
   - name: the first sample after a long outage has all misses
     interval: 1m
     input_series:
