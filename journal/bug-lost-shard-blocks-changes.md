@@ -5,4 +5,4 @@
 - **Cause.** They all waited for every shard's report, because a merge could replace any ownership.
 - **Fix.** A merge now only adds an owner (bug-late-merge-runs-requests-twice.md), so expiry, moves and `shard add` wait for nothing. A new model waits for 5 s, or until a restore is acknowledged.
 - **Test.** `TestLostShardBlocksNoExpiryMoveShardOrModel`.
-- **Cost.** A model ID can be reused again (bug-skipped-shard-ids.md).
+- **Cost.** A model ID could be reused again, until a later fix (bug-skipped-shard-ids.md).

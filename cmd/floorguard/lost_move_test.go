@@ -8,11 +8,13 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
 
 	"github.com/floorguard/floorguard/internal/cli/clusterfile"
 	"github.com/floorguard/floorguard/internal/guard/admin"
@@ -242,4 +244,92 @@ func TestColdCopiesFromBeforeAMoveRunNoRetryAgain(t *testing.T) {
 	c.startGuards(guards[controlVoterCount:])
 	c.waitUntilKeyIsServed(key)
 	c.requireReplayedTickets(tickets)
+}
+
+// serveNewTenantAndModel creates a tenant and a model called name, completes one request, and returns the API key.
+func (c *testCluster) serveNewTenantAndModel(name string) (apiKey string) {
+	worker := c.file.ListNodes(pki.RoleWorker)[0]
+	require.NoError(c, syscall.Kill(worker.PID, syscall.SIGKILL))
+	require.Eventually(c, func() bool { return !isRunning(worker.PID) }, waitTimeout, pollInterval)
+	c.startNode(worker, "--model", name)
+	c.requireSuccess("apply", "--wait", "-f", writeFile(c.T,
+		fmt.Sprintf("tenants: [{name: %s, contracts: [{model: %[1]s, floor_rps: 10, deadline_ms: 1000}]}]", name)))
+	apiKey = c.createKey("key", "create", name).Secret
+	c.waitForKey(apiKey, http.StatusOK)
+	c.completeModelRequest(apiKey, name)
+	return apiKey
+}
+
+func (c *testCluster) completeModelRequest(apiKey, model string) {
+	url := c.file.ListNodes(pki.RoleGateway)[0].URL + "/v1/completions"
+	require.EventuallyWithT(c, func(collect *assert.CollectT) {
+		status, body := sendRequest(collect, http.DefaultClient, http.MethodPost, url, apiKey,
+			fmt.Sprintf(`{"model": %q, "prompt": "Hello"}`, model))
+		require.Equal(collect, http.StatusOK, status, body)
+	}, waitTimeout, pollInterval)
+}
+
+func TestNewModelHasNoBillsOfASkippedShard(t *testing.T) {
+	t.Parallel()
+	c, guards := startRestorableDev(t, controlVoterCount+1)
+	c.requireSuccess("shard", "add", "--replicas", "guard-4")
+	rollBack := c.snapshotVoters(guards)
+	c.serveNewTenantAndModel("lost") // Only shard-0 has floors, so it is assigned to shard-1.
+	c.stopGuards(guards)
+	rollBack()
+	c.requireSuccess("restore", "acknowledge", "--force")
+	key := c.serveNewTenantAndModel("new")
+	c.startGuards(guards[controlVoterCount:])
+	c.waitForStatus(func(status admin.Status) bool { return len(status.Models) == 3 })
+	c.requireSuccess("shard", "move", "new", "1")
+	c.completeModelRequest(key, "new")
+	c.stopGuards(guards)
+	c.startGuards(guards)
+	c.completeModelRequest(key, "new")
+
+	require.EventuallyWithT(t, func(collect *assert.CollectT) { // Shard-0 may have no leader yet.
+		usage, err := c.runCommand("usage", "--json")
+		require.NoError(collect, err)
+		require.JSONEq(collect, `["#2"]`, gjson.Get(usage, `tenants.#(name%"#*").rows.#.model`).Raw, usage)
+		require.EqualValues(collect, 3, gjson.Get(usage, `tenants.#(name=="new").billed_requests`).Int(), usage)
+	}, waitTimeout, pollInterval)
+}
+
+func TestTenantsOfTwoHistoriesShareNoBills(t *testing.T) {
+	t.Parallel()
+	c, guards := startRestorableDev(t, controlVoterCount+1)
+	c.requireSuccess("shard", "add", "--replicas", "guard-4")
+	restoreVoters := func(rollBack func()) {
+		c.stopGuards(guards[:controlVoterCount])
+		c.token = ""
+		rollBack()
+		c.waitUntilNodesAreReady()
+		c.requireSuccess("restore", "acknowledge")
+	}
+	rollBackTooFar := c.snapshotVoters(guards)
+	c.requireSuccess("apply", "-f", writeFile(t, "tenants: [{name: idle}]"))
+	rollBack := c.snapshotVoters(guards)
+	restoreVoters(rollBackTooFar)
+	c.requireSuccess("apply", "-f", writeFile(t, "tenants: [{name: billed}]"))
+	key := c.createKey("key", "create", "billed").Secret
+	c.requireSuccess("shard", "move", "billed", "1")
+	c.waitUntilKeyIsServed(key)
+	restoreVoters(rollBack)
+	usage := c.requireSuccess("usage", "--json", "--tenant", "idle")
+	require.Equal(t, "0", gjson.Get(usage, "tenants.0.billed_requests").Raw, usage)
+}
+
+func TestReplayAcceptsTheTenantAndModelIDsOfANewEpoch(t *testing.T) {
+	t.Parallel()
+	c, guards := startRestorableDev(t, controlVoterCount)
+	rollBack := c.snapshotVoters(guards)
+	c.stopGuards(guards)
+	rollBack()
+	c.requireSuccess("restore", "acknowledge")
+	key := c.serveNewTenantAndModel("new")
+	_, usage := sendRequest(t, http.DefaultClient, http.MethodGet,
+		c.file.ListNodes(pki.RoleGateway)[0].URL+"/v1/usage", key, "")
+	require.Contains(t, usage, `"model":"new"`)
+	c.requireSuccess("audit", "replay")
+	require.Contains(t, c.requireSuccess("audit", "export", "--tenant", "new"), `"model":"new"`)
 }

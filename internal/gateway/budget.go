@@ -39,15 +39,22 @@ type account struct {
 
 func (v *view) withCatalog(next *catalog.Catalog, memory protocol.InFloorMemory) *view {
 	accounts := v.accounts
-	for len(accounts) < len(next.Tenants) {
-		accounts = append(accounts, new(account))
+	if !catalog.IsSameList(v.catalog.Tenants, next.Tenants) {
+		accounts = make([]*account, len(next.Tenants))
+		for index := range accounts { // The reservation of a lost tenant's ID can shift the indexes.
+			if previous := v.catalog.FindTenantIndex(next.Tenants[index].ID); previous >= 0 {
+				accounts[index] = v.accounts[previous]
+			} else {
+				accounts[index] = new(account)
+			}
+		}
 	}
 	if next.PlansVersion != v.catalog.PlansVersion {
 		// A request may arrive under any retained plan, so each bound is the largest among them.
 		largest := make([]allowance.Allowance, len(accounts))
 		for index := range next.Plans {
 			for tenant, planned := range allowance.Compute(&next.Plans[index], memory) {
-				bounds := &largest[tenant-1]
+				bounds := &largest[next.FindTenantIndex(tenant)]
 				bounds.MaxRequestBytes = max(bounds.MaxRequestBytes, planned.MaxRequestBytes)
 				bounds.LimitBytes = max(bounds.LimitBytes, planned.LimitBytes)
 				bounds.FloorRPS = max(bounds.FloorRPS, planned.FloorRPS)

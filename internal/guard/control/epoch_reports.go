@@ -23,15 +23,17 @@ func MayHaveLostMoves(current *catalog.Catalog) bool {
 
 // checkShardReports fails if change needs the report of a shard, and that is missing.
 func (l *Leader) checkShardReports(change *catalog.Change) error {
-	shard := l.findUnconfirmedShard()
-	if shard == nil || !l.needsShardReports(change) {
-		return nil
+	if !l.needsShardReports(change) {
+		return checkNewIDs(l.catalog, change)
 	}
-	if l.reports[shard.ID].Epoch == l.catalog.Restore.Epoch || !l.hasReportTimeoutExpired() {
+	shard := l.findUnconfirmedShard()
+	if shard == nil || l.reports[shard.ID].Epoch == l.catalog.Restore.Epoch || !l.hasReportTimeoutExpired() ||
+		l.catalog.Restore.Loss != catalog.LossUnacknowledged {
 		return ErrDeferred
 	}
 	return fmt.Errorf("after a restore or a move of the data, this change needs the tenants of every shard, "+
-		"but %s has not reported them; retry once it has a leader", protocol.GetGroupName(shard.ID.Group()))
+		"but %s has not reported them; retry once it has a leader, or after 'restore acknowledge'",
+		protocol.GetGroupName(shard.ID.Group()))
 }
 
 // findUnconfirmedShard returns a shard that may have IDs or moves that the catalog lacks, or nil.
@@ -44,21 +46,24 @@ func (l *Leader) findUnconfirmedShard() *catalog.Shard {
 		report := l.reports[shard.ID]
 		isKnown := report.Epoch == epoch || current.TenantIDsEpoch == epoch ||
 			current.GetCreationEpoch(shard.ID.Group()) == epoch
-		// A pending shard can have run only in a lost history.
-		isEmpty := len(shard.Pending) > 0 && current.Restore.Loss == catalog.NoLossKnown && l.hasReportTimeoutExpired()
-		if !isKnown && !isEmpty || report.hasUnknownIDs(current) {
+		if !isKnown || report.hasUnknownIDs(current) {
 			return &current.Shards[index]
 		}
 	}
 	return nil
 }
 
-// mayHaveLostModels reports whether a new model must wait for a shard's report. A shard that is lost for good never
-// reports, so after ShardReportTimeout only an unacknowledged loss blocks models. A new tenant always waits: a reused
-// model ID mislabels bills, but a reused tenant ID discloses responses.
-func (l *Leader) mayHaveLostModels() bool {
-	return l.findUnconfirmedShard() != nil && (!l.hasReportTimeoutExpired() ||
-		l.catalog.Restore.Loss == catalog.LossUnacknowledged || l.hasUnreservedModelID())
+// mustDelayNewIDs reports whether a new tenant or model must wait for the shards' reports. A shard that is lost for
+// good never reports, so after ShardReportTimeout it blocks them only while a loss is unacknowledged.
+func (l *Leader) mustDelayNewIDs() bool {
+	current := l.catalog
+	hasUnknownIDs := func(shard catalog.Shard) bool {
+		report := l.reports[shard.ID]
+		return report.hasUnknownIDs(current)
+	}
+	return current.TenantIDsEpoch != current.Restore.Epoch && !l.hasReportTimeoutExpired() || l.isConfirmationDue() ||
+		slices.ContainsFunc(current.Shards, hasUnknownIDs) ||
+		current.Restore.Loss == catalog.LossUnacknowledged && l.findUnconfirmedShard() != nil
 }
 
 func (l *Leader) hasReportTimeoutExpired() bool {
@@ -71,6 +76,6 @@ func (l *Leader) needsShardReports(change *catalog.Change) bool {
 	current := l.catalog
 	isNewTenant := func(tenant catalog.Tenant) bool { return current.GetTenant(tenant.ID) == nil }
 	isNewAPIKey := func(key catalog.Key) bool { return key.Tenant != 0 && current.GetKey(key.ID) == nil }
-	return slices.ContainsFunc(change.Tenants, isNewTenant) || len(change.Models) > 0 && l.mayHaveLostModels() ||
-		MayHaveLostMoves(current) && slices.ContainsFunc(change.Keys, isNewAPIKey)
+	return (slices.ContainsFunc(change.Tenants, isNewTenant) || len(change.Models) > 0) && l.mustDelayNewIDs() ||
+		MayHaveLostMoves(current) && slices.ContainsFunc(change.Keys, isNewAPIKey) && l.findUnconfirmedShard() != nil
 }

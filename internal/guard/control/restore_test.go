@@ -122,7 +122,7 @@ func TestRestoreNeverReusesATenantIDOfAShard(t *testing.T) {
 		Settings: []catalog.Settings{catalog.DefaultSettings},
 		Shards:   []catalog.Shard{{ID: 0}, {ID: 1}},
 		Tenants:  []catalog.Tenant{{ID: 1, Name: "#2", Weight: 1}},
-		Restore:  catalog.Restore{Epoch: 3},
+		Restore:  catalog.Restore{Epoch: 3, Loss: catalog.LossUnacknowledged},
 	})
 	leader := control.NewLeader(current)
 	createTenant := func() error {
@@ -132,13 +132,15 @@ func TestRestoreNeverReusesATenantIDOfAShard(t *testing.T) {
 		leader.SetCatalog(current)
 		return err
 	}
-	leader.HandleShardReport(protocol.ShardReport{Shard: 0, LastTenantID: 1, Epoch: current.Restore.Epoch})
+	leader.HandleShardReport(protocol.ShardReport{Shard: 0, Epoch: current.Restore.Epoch})
 	for range 50 {
 		require.ErrorIs(t, createTenant(), control.ErrDeferred)
 	}
 	require.ErrorContains(t, createTenant(), "shard-1 has not reported")
-	leader.HandleShardReport(protocol.ShardReport{Shard: 1, LastTenantID: 3, Epoch: current.Restore.Epoch})
-	require.ErrorIs(t, createTenant(), control.ErrDeferred)
+	leader.HandleShardReport(protocol.ShardReport{Shard: 1, UnknownTenants: []protocol.TenantID{2, 3}, Epoch: 3})
+	for range 2 { // The reservation, and then the confirmation.
+		require.ErrorIs(t, createTenant(), control.ErrDeferred)
+	}
 	require.NoError(t, createTenant())
 	require.EqualValues(t, 4, current.FindTenant("new").ID)
 	require.False(t, current.FindTenant("#2").Deleted)
@@ -252,6 +254,6 @@ func TestNewTenantNeedsNoShardThatReportedToAnEarlierLeader(t *testing.T) {
 	}
 	require.NoError(t, createTenantUnderNewLeader("first", 0, 1))
 	require.NoError(t, createTenantUnderNewLeader("second", 0))
-	current = current.Apply(&catalog.Change{Restore: catalog.Restore{Epoch: 5}})
+	current = current.Apply(&catalog.Change{Restore: catalog.Restore{Epoch: 5, Loss: catalog.LossUnacknowledged}})
 	require.ErrorContains(t, createTenantUnderNewLeader("third", 0), "shard-1 has not reported")
 }

@@ -204,9 +204,10 @@ func TestRestoreNeverReusesAModelIDOfAShard(t *testing.T) {
 	c.alive = []bool{true}
 	c.run(time.Second)
 	require.Empty(t, c.catalog.Models)
-	c.leader.HandleShardReport(protocol.ShardReport{Epoch: restoredEpoch, LastModelID: 2})
+	c.leader.HandleShardReport(protocol.ShardReport{Epoch: restoredEpoch, UnknownModels: []protocol.ModelID{1, 2}})
 	c.run(time.Second)
-	require.EqualValues(t, 3, c.catalog.FindModel("sim").ID)
+	require.Len(t, c.catalog.Models, 3)
+	require.Greater(t, c.catalog.FindModel("sim").ID, protocol.ModelID(2))
 	for _, model := range c.catalog.Models {
 		require.Equal(t, model.ID < 3, model.IsPlaceholder())
 	}

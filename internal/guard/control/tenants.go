@@ -94,7 +94,7 @@ func putTenants(
 	prune bool,
 ) ([]protocol.TenantID, error) {
 	ids, listed := make([]protocol.TenantID, len(specs)), map[string]bool{}
-	lastID := protocol.TenantID(len(current.Tenants))
+	lastID := current.GetLastTenantID()
 	shards := placeTenants(current, specs)
 	for index, spec := range specs {
 		if spec.Name == "" || len(spec.Name) > protocol.MaxNameBytes || listed[spec.Name] {
@@ -114,7 +114,7 @@ func putTenants(
 		if existing != nil {
 			tenant.ID, tenant.Shard = existing.ID, existing.Shard
 		} else {
-			lastID++
+			lastID = getNextID(current, lastID)
 			tenant.ID, tenant.Shard = lastID, shards[index]
 		}
 		ids[index] = tenant.ID
@@ -172,13 +172,16 @@ func placeTenants(current *catalog.Catalog, specs []TenantSpec) []protocol.Shard
 	tenantCount := uint64(len(current.Tenants) + len(order))
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(floors[b], floors[a]) })
 	shards := make([]protocol.ShardID, len(specs))
+	isAvailable := func(shard int) bool {
+		return len(current.Shards[shard].Pending) == 0 && !current.IsUnmerged(protocol.ShardID(shard))
+	}
 	for _, index := range order {
 		loads, best := tenantLoads, 0
 		if floors[index] > 0 {
 			loads = floorSums
 		}
 		for shard, load := range loads {
-			if load < loads[best] && len(current.Shards[shard].Pending) == 0 {
+			if isAvailable(shard) && (load < loads[best] || !isAvailable(best)) {
 				best = shard
 			}
 		}
@@ -231,7 +234,7 @@ func buildContracts(current *catalog.Catalog, change *catalog.Change, specs []Te
 				MaxRequestTokens:    spec.MaxRequestTokens,
 				FloorBytesPerSecond: spec.FloorBytesPerSecond,
 			}
-			if spec.Model == "" || len(spec.Model) > protocol.MaxNameBytes || contract.Model == 0 ||
+			if spec.Model == "" || len(spec.Model) > protocol.MaxNameBytes ||
 				slices.ContainsFunc(
 					tenant.Contracts[:position],
 					func(other ContractSpec) bool { return other.Model == spec.Model },

@@ -2,7 +2,6 @@ package control
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 	"unicode/utf8"
@@ -308,13 +307,11 @@ func (l *Leader) registerWorkers(updates *workerUpdates) {
 			tracker.isNameInUse(&registration) {
 			continue
 		}
-		if l.catalog.FindModel(registration.Model) == nil && l.mayHaveLostModels() {
+		if l.catalog.FindModel(registration.Model) == nil &&
+			(l.mustDelayNewIDs() || checkIDLead(l.catalog, change.Time, getNextModelID(l.catalog, change)) != nil) {
 			continue // The shard may have bills with the next model ID. The worker's next heartbeat registers again.
 		}
 		model := ensureModel(l.catalog, change, registration.Model)
-		if model == 0 {
-			continue
-		}
 		registeredNames[registration.Name] = true
 		change.LastWorkerID++
 		worker := catalog.Worker{ID: change.LastWorkerID, Incarnation: heartbeat.Incarnation, Registration: registration,
@@ -333,7 +330,7 @@ func (l *Leader) registerWorkers(updates *workerUpdates) {
 }
 
 // ensureModel returns the ID of the named model, adding it to change if it is
-// new, or 0 if no ID is left.
+// new.
 func ensureModel(current *catalog.Catalog, change *catalog.Change, name string) protocol.ModelID {
 	if model := current.FindModel(name); model != nil {
 		return model.ID
@@ -341,10 +338,15 @@ func ensureModel(current *catalog.Catalog, change *catalog.Change, name string) 
 	if index := slices.IndexFunc(change.Models, func(model catalog.Model) bool { return model.Name == name }); index >= 0 {
 		return change.Models[index].ID
 	}
-	id := len(current.Models) + len(change.Models) + 1
-	if id > math.MaxUint16 {
-		return 0
+	id := getNextModelID(current, change)
+	change.Models = append(change.Models, catalog.Model{ID: id, Name: name})
+	return id
+}
+
+func getNextModelID(current *catalog.Catalog, change *catalog.Change) protocol.ModelID {
+	var lastID protocol.ModelID
+	for _, model := range slices.Concat(current.Models, change.Models) {
+		lastID = max(lastID, model.ID)
 	}
-	change.Models = append(change.Models, catalog.Model{ID: protocol.ModelID(id), Name: name})
-	return protocol.ModelID(id)
+	return getNextID(current, lastID)
 }

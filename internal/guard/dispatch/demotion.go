@@ -157,16 +157,17 @@ func (s *Scheduler) TakeDemotedJobs() []*Job {
 
 // listHeldSlots returns the slots of the long-running conforming jobs of the tenants that have moved to another shard.
 func (v *inventory) listHeldSlots(p *pool) (held []protocol.HeldSlots) {
-	for index, f := range p.flowsByTenant {
-		if f == nil || f.longRunningSlots[protocol.PriorityConforming] == 0 {
+	for _, f := range p.flows {
+		if f.longRunningSlots[protocol.PriorityConforming] == 0 {
 			continue
 		}
-		if tenant := v.catalog.GetTenant(protocol.TenantID(index)); tenant != nil && tenant.Shard != v.shard {
+		if tenant := v.catalog.GetTenant(f.tenant); tenant != nil && tenant.Shard != v.shard {
 			held = append(held, protocol.HeldSlots{
 				Tenant: tenant.ID, Shard: v.shard, SlotCount: uint32(f.longRunningSlots[protocol.PriorityConforming]),
 			})
 		}
 	}
+	slices.SortFunc(held, func(a, b protocol.HeldSlots) int { return cmp.Compare(a.Tenant, b.Tenant) })
 	return held
 }
 

@@ -32,6 +32,7 @@ type flow struct {
 	promotableJobs minHeap[Job]
 	// otherShardSlots is the slots of the contract's long-running conforming jobs on its former shards.
 	otherShardSlots int32
+	tenant          protocol.TenantID
 	// busySince is when a job last arrived while conforming jobs held less than half of the share.
 	busySince protocol.Time
 	weight    float64
@@ -74,12 +75,13 @@ type flow struct {
 
 func (v *inventory) getFlow(features *protocol.Features) *flow {
 	p, tenant := v.getPool(features.Model), features.Tenant
-	entry := getEntry(&p.flowsByTenant, int(tenant))
-	if *entry == nil {
-		*entry = &flow{pool: p, weight: v.getWeight(tenant), outputFraction: 1, noise: newNoise()}
-		p.flows = append(p.flows, *entry)
+	f := p.flowsByTenant.get(tenant)
+	if f == nil {
+		f = &flow{pool: p, tenant: tenant, weight: v.getWeight(tenant), outputFraction: 1, noise: newNoise()}
+		p.flowsByTenant.put(tenant, f)
+		p.flows = append(p.flows, f)
 	}
-	return *entry
+	return f
 }
 
 func (v *inventory) getWeight(id protocol.TenantID) float64 {

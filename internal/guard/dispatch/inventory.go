@@ -15,7 +15,7 @@ type inventory struct {
 	planIndex int
 
 	pools        []*pool
-	poolsByModel []*pool
+	poolsByModel idTable[protocol.ModelID, pool]
 	workers      []*worker // as in catalog.Workers
 	// workersByID also holds unlisted workers of restored jobs. It costs a pointer
 	// for each past registration, and saves a map lookup for each proposed worker.
@@ -71,18 +71,19 @@ func getEntry[T any](table *[]T, index int) *T {
 }
 
 func (v *inventory) getPool(model protocol.ModelID) *pool {
-	entry := getEntry(&v.poolsByModel, int(model))
-	if *entry == nil {
-		*entry = &pool{
+	p := v.poolsByModel.get(model)
+	if p == nil {
+		p = &pool{
 			model:       model,
 			overhead:    initialOverhead,
 			cost:        newCostModel(),
 			failedLinks: map[protocol.Incarnation]map[*worker]*failedLink{},
 			subsets:     map[protocol.Incarnation]*subset{},
 		}
-		v.pools = append(v.pools, *entry)
+		v.poolsByModel.put(model, p)
+		v.pools = append(v.pools, p)
 	}
-	return *entry
+	return p
 }
 
 func (v *inventory) lookUpWorker(id protocol.WorkerID) *worker {
@@ -139,11 +140,8 @@ func (v *inventory) updateWorkers(now protocol.Time) (changed bool) {
 func (v *inventory) updateWeights() {
 	for _, p := range v.pools {
 		p.backlogWeight = 0
-		for tenant, f := range p.flowsByTenant {
-			if f == nil {
-				continue
-			}
-			f.weight = v.getWeight(protocol.TenantID(tenant))
+		for _, f := range p.flows {
+			f.weight = v.getWeight(f.tenant)
 			if f.queuedCounts[protocol.PriorityBestEffort] > 0 {
 				p.backlogWeight += f.weight
 			}

@@ -131,7 +131,7 @@ type pool struct {
 	// hasUncountedRestoredJobs is set from a Restore until the next update of flow.longRunningSlots.
 	hasUncountedRestoredJobs bool
 
-	flowsByTenant []*flow
+	flowsByTenant idTable[protocol.TenantID, flow]
 	flows         []*flow
 	contracts     []*flow
 	// counts and longCounts are the assigned jobs, and those of lengthLong, by priority.

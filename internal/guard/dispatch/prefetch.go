@@ -11,10 +11,8 @@ import (
 
 // PrefetchSubmit loads what Submit reads for a job with these features and this proposal.
 func (s *Scheduler) PrefetchSubmit(features *protocol.Features, proposal *protocol.Proposal) {
-	if int(features.Model) < len(s.inventory.poolsByModel) {
-		if p := s.inventory.poolsByModel[features.Model]; p != nil && int(features.Tenant) < len(p.flowsByTenant) {
-			prefetch.Value(p.flowsByTenant[features.Tenant])
-		}
+	if p := s.inventory.poolsByModel.get(features.Model); p != nil {
+		prefetch.Value(p.flowsByTenant.get(features.Tenant))
 	}
 	for _, id := range &proposal.Workers {
 		if w := s.inventory.lookUpWorker(id); w != nil {

@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"cmp"
 	"container/list"
+	"slices"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
@@ -16,7 +18,7 @@ const maxFallbackQueueTime = 3 * time.Second
 // new best-effort jobs, and places the others in order of queueing, round-robin on the live workers with a free slot.
 type fallbackScheduler struct {
 	catalog         *catalog.Catalog
-	pools           []*fallbackPool // by model ID
+	pools           []*fallbackPool // in order of model
 	queued          map[*dispatch.Job]*list.Element
 	assigned        map[*dispatch.Job]protocol.WorkerID // only assured jobs, which preempt the others
 	usedSlots       map[protocol.WorkerID]uint64        // in sequences, which may exceed the slots
@@ -24,6 +26,7 @@ type fallbackScheduler struct {
 }
 
 type fallbackPool struct {
+	model   protocol.ModelID
 	queue   list.List // of *dispatch.Job
 	workers []*catalog.Worker
 	cursor  int // in workers
@@ -38,10 +41,13 @@ func newFallbackScheduler() *fallbackScheduler {
 }
 
 func (s *fallbackScheduler) getPool(model protocol.ModelID) *fallbackPool {
-	for int(model) >= len(s.pools) {
-		s.pools = append(s.pools, new(fallbackPool))
+	index, isFound := slices.BinarySearchFunc(s.pools, model, func(pool *fallbackPool, model protocol.ModelID) int {
+		return cmp.Compare(pool.model, model)
+	})
+	if !isFound {
+		s.pools = slices.Insert(s.pools, index, &fallbackPool{model: model})
 	}
-	return s.pools[model]
+	return s.pools[index]
 }
 
 func (s *fallbackScheduler) SetCatalog(_ protocol.Time, next *catalog.Catalog) {

@@ -105,9 +105,10 @@ func (l *Leadership) Decide(
 		l.nextReport = monotonic + shard.ReportInterval
 		l.MedianRoundTrip.Store(int64(l.leader.GetMedianRoundTrip()))
 		plansVersion := l.committedPlansVersion.Load()
+		unknownTenants, unknownModels := l.leader.ListUnknownIDs(current)
 		l.router.RouteShardReport(&protocol.ShardReport{
 			Shard: l.id, PlansVersion: plansVersion, Demand: scheduler.GetDemand(), Seal: l.leader.GetSeal(plansVersion),
-			LastTenantID: l.leader.GetLastTenantID(), LastModelID: l.leader.GetLastModelID(), Epoch: current.Restore.Epoch,
+			UnknownTenants: unknownTenants, UnknownModels: unknownModels, Epoch: current.Restore.Epoch,
 		})
 	}
 	return scheduler

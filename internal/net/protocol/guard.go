@@ -311,9 +311,9 @@ type ShardReport struct {
 	// CreatedBy, if not 0, says only that this member has created the new shard on its disk.
 	CreatedBy MemberID
 	Seal      Seal
-	// LastTenantID and LastModelID are the highest IDs in the shard's ledger.
-	LastTenantID TenantID
-	LastModelID  ModelID
+	// UnknownTenants and UnknownModels are the highest IDs in the shard's ledger that the sender's catalog lacks.
+	UnknownTenants []TenantID
+	UnknownModels  []ModelID
 	// Epoch is that of the sender's catalog.
 	Epoch ClusterEpoch
 }
@@ -325,8 +325,8 @@ func (r *ShardReport) Code(c *codec.Coder) {
 	codec.Slice(c, &r.Demand)
 	codec.Uint(c, &r.CreatedBy)
 	r.Seal.Code(c)
-	codec.Uint(c, &r.LastTenantID)
-	codec.Uint(c, &r.LastModelID)
+	codec.SliceFunc(c, &r.UnknownTenants, codec.Uint[TenantID])
+	codec.SliceFunc(c, &r.UnknownModels, codec.Uint[ModelID])
 	codec.Uint(c, &r.Epoch)
 }
 

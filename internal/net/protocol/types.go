@@ -16,12 +16,12 @@ import (
 	"github.com/floorguard/floorguard/internal/net/codec"
 )
 
-// Identifiers that the control group allocates, from 1, and never reuses.
+// Identifiers that the control group allocates, from 1, and never reuses. A restore can leave a gap.
 type (
 	// TenantID identifies a tenant.
 	TenantID uint32
 	// ModelID identifies a model.
-	ModelID uint16
+	ModelID uint32
 	// KeyID identifies an API key.
 	KeyID uint64
 	// WorkerID identifies one registration of a worker.

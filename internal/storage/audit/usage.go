@@ -61,13 +61,13 @@ type UsageRow struct {
 // billKey has no padding, which makes it a faster map key.
 type billKey struct {
 	tenant       protocol.TenantID
-	model, class uint16
+	model, class uint32
 }
 
 type bills map[billKey]*protocol.Usage
 
 func (b bills) getOrCreate(tenant protocol.TenantID, model protocol.ModelID, class protocol.Class) *protocol.Usage {
-	key := billKey{tenant, uint16(model), uint16(class)}
+	key := billKey{tenant, uint32(model), uint32(class)}
 	usage := b[key]
 	if usage == nil {
 		usage = new(protocol.Usage)

@@ -24,7 +24,7 @@ const (
 	heldSlotsFormatVersion = 6  // adds HeldSlots, and key IDs of over 32 bits
 	tenantIDsFormatVersion = 7  // adds TenantIDsEpoch
 	creationsFormatVersion = 8  // adds ShardCreations
-	unmergedFormatVersion  = 9  // adds UnmergedShards
+	unmergedFormatVersion  = 9  // adds UnmergedShards, and gaps in the tenant and model IDs
 	latestFormatVersion    = 10 // adds Worker.RemotePredecessor
 )
 
@@ -83,7 +83,7 @@ func (h *Change) Code(c *codec.Coder) {
 	version := uint8(formatVersion)
 	if slices.ContainsFunc(h.Workers, Worker.hasRemotePredecessor) {
 		version = latestFormatVersion
-	} else if len(h.UnmergedShards) > 0 {
+	} else if len(h.UnmergedShards) > 0 || h.hasIDOver16Bits() {
 		version = unmergedFormatVersion
 	} else if len(h.ShardCreations) > 0 {
 		version = creationsFormatVersion
@@ -174,6 +174,11 @@ func (h *Change) Code(c *codec.Coder) {
 	} else if c.IsDecoding() {
 		h.UnmergedShards = nil
 	}
+}
+
+func (h *Change) hasIDOver16Bits() bool {
+	return slices.ContainsFunc(h.Tenants, func(tenant Tenant) bool { return tenant.ID > math.MaxUint16 }) ||
+		slices.ContainsFunc(h.Models, func(model Model) bool { return model.ID > math.MaxUint16 })
 }
 
 func (h *Change) getMaxKeyID() protocol.KeyID {

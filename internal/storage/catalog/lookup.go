@@ -14,6 +14,18 @@ func getByID[T any](list []T, id uint64) *T {
 	return &list[id-1]
 }
 
+// findIndex returns the index of id, or -1, in a list whose IDs run from 1 with a gap for each epoch.
+func findIndex[T any](list []T, id uint64, getID func(*T) uint64) int {
+	if element := getByID(list, id); element != nil && getID(element) == id {
+		return int(id - 1)
+	}
+	index := sort.Search(len(list), func(index int) bool { return getID(&list[index]) >= id })
+	if index == len(list) || getID(&list[index]) != id {
+		return -1
+	}
+	return index
+}
+
 // GetMember returns the member, removed or not, or nil.
 func (c *Catalog) GetMember(id protocol.MemberID) *Member { return getByID(c.Members, id) }
 
@@ -21,7 +33,14 @@ func (c *Catalog) GetMember(id protocol.MemberID) *Member { return getByID(c.Mem
 func (c *Catalog) GetShard(id protocol.ShardID) *Shard { return getByID(c.Shards, uint64(id)+1) }
 
 // GetTenant returns the tenant, deleted or not, or nil.
-func (c *Catalog) GetTenant(id protocol.TenantID) *Tenant { return getByID(c.Tenants, uint64(id)) }
+func (c *Catalog) GetTenant(id protocol.TenantID) *Tenant {
+	return getByID(c.Tenants, uint64(c.FindTenantIndex(id)+1))
+}
+
+// FindTenantIndex returns the tenant's index in Tenants, or -1.
+func (c *Catalog) FindTenantIndex(id protocol.TenantID) int {
+	return findIndex(c.Tenants, uint64(id), func(tenant *Tenant) uint64 { return uint64(tenant.ID) })
+}
 
 // GetLastTenantID returns the highest tenant ID, or 0.
 func (c *Catalog) GetLastTenantID() protocol.TenantID {
@@ -32,19 +51,18 @@ func (c *Catalog) GetLastTenantID() protocol.TenantID {
 }
 
 // GetModel returns the model, or nil.
-func (c *Catalog) GetModel(id protocol.ModelID) *Model { return getByID(c.Models, uint64(id)) }
+func (c *Catalog) GetModel(id protocol.ModelID) *Model {
+	return getByID(c.Models, uint64(c.FindModelIndex(id)+1))
+}
+
+// FindModelIndex returns the model's index in Models, or -1.
+func (c *Catalog) FindModelIndex(id protocol.ModelID) int {
+	return findIndex(c.Models, uint64(id), func(model *Model) uint64 { return uint64(model.ID) })
+}
 
 // GetKey returns the key or token, revoked or not, or nil.
 func (c *Catalog) GetKey(id protocol.KeyID) *Key {
-	if key := getByID(c.Keys, uint64(id)); key != nil && key.ID == id {
-		return key
-	}
-	// Each epoch leaves a gap in the IDs.
-	index := sort.Search(len(c.Keys), func(index int) bool { return c.Keys[index].ID >= id })
-	if index == len(c.Keys) || c.Keys[index].ID != id {
-		return nil
-	}
-	return &c.Keys[index]
+	return getByID(c.Keys, uint64(findIndex(c.Keys, uint64(id), func(key *Key) uint64 { return uint64(key.ID) })+1))
 }
 
 // GetLastKeyID returns the highest ID of a key or token, or 0.

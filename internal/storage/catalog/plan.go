@@ -88,7 +88,7 @@ func (p *Plan) FindContract(tenant protocol.TenantID, model protocol.ModelID) *C
 	// It runs for every request, and slices.BinarySearchFunc would copy two contracts for each comparison.
 	index := sort.Search(len(p.Contracts), func(index int) bool {
 		contract := &p.Contracts[index]
-		return uint64(contract.Tenant)<<16|uint64(contract.Model) >= uint64(tenant)<<16|uint64(model)
+		return uint64(contract.Tenant)<<32|uint64(contract.Model) >= uint64(tenant)<<32|uint64(model)
 	})
 	if index == len(p.Contracts) || p.Contracts[index].Tenant != tenant || p.Contracts[index].Model != model {
 		return nil

@@ -13,11 +13,12 @@ import (
 // Versions 1 to 3 never set RequestSize.EarlierReasoningTokens,
 // Counts.Uncounted, Counts.LateResponses, Shed.IsOversized or Shed.MayBeDuplicate,
 // and have no Cancel record. Versions 1 to 4 never set RequestSize.MultibyteTokens.
+// Versions 1 to 5 have no Plans.ModelIDs, and no model ID of over 16 bits.
 const (
 	firstFormatVersion  = 1
 	lastOldRulesVersion = 2
 	freedTicketsVersion = 4
-	formatVersion       = 5
+	formatVersion       = 6
 )
 
 // Header starts each log entry. An entry decodes without any earlier state.

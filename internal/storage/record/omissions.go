@@ -34,6 +34,8 @@ const (
 	omitStatus omissions = 1
 	// includesOwnerships says that a Plans record has Shard and Ownerships.
 	includesOwnerships omissions = 1
+	// includesModelIDs says that a Plans record has ModelIDs.
+	includesModelIDs omissions = 2
 )
 
 func selectIf(condition bool, selected omissions) omissions {
@@ -66,7 +68,7 @@ func (b *deltaBase) findOmissions(next Record) omissions {
 	case *Assign:
 		return selectIf(next.Ticket == b.decision && next.Assignment == b.assignment+1, omitNumbers)
 	case *Plans:
-		return selectIf(len(next.Ownerships) > 0, includesOwnerships)
+		return selectIf(len(next.Ownerships) > 0, includesOwnerships) | selectIf(len(next.ModelIDs) > 0, includesModelIDs)
 	case *Outcome:
 		outcome := &next.Outcome
 		return selectIf(

@@ -3,6 +3,8 @@
 package record
 
 import (
+	"slices"
+
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
@@ -201,6 +203,8 @@ type Plans struct {
 	Plans   catalog.Plans
 	// CapacityRPS is the live capacity that backs the reservations, by model ID from 1.
 	CapacityRPS []uint64
+	// ModelIDs, if they have a gap, are the ascending IDs of the elements of CapacityRPS.
+	ModelIDs []protocol.ModelID
 	// Ownerships are those of all moved tenants, on any shard. With them, Shard is the shard of this log.
 	Ownerships catalog.Ownerships
 	Shard      protocol.ShardID
@@ -222,6 +226,9 @@ func NewPlans(current *catalog.Catalog, shard protocol.ShardID) *Plans {
 		result.Ownerships, result.Shard = current.Ownerships, shard
 	}
 	for _, model := range current.Models {
+		if int(current.Models[len(current.Models)-1].ID) != len(current.Models) {
+			result.ModelIDs = append(result.ModelIDs, model.ID)
+		}
 		result.CapacityRPS = append(result.CapacityRPS, model.LiveCapacityRPS)
 	}
 	return result
@@ -229,10 +236,14 @@ func NewPlans(current *catalog.Catalog, shard protocol.ShardID) *Plans {
 
 // GetCapacityRPS returns a model's live capacity, which is 0 if it is unknown.
 func (r *Plans) GetCapacityRPS(model protocol.ModelID) uint64 {
-	if model == 0 || int(model) > len(r.CapacityRPS) {
+	index, isFound := int(model)-1, model != 0
+	if len(r.ModelIDs) > 0 {
+		index, isFound = slices.BinarySearch(r.ModelIDs, model)
+	}
+	if !isFound || index >= len(r.CapacityRPS) {
 		return 0
 	}
-	return r.CapacityRPS[model-1]
+	return r.CapacityRPS[index]
 }
 
 func (*Plans) getKind() kind { return kindPlans }
@@ -244,6 +255,9 @@ func (r *Plans) code(c *codec.Coder, base *deltaBase) {
 	codec.Slice(c, (*[]catalog.Plan)(&r.Plans))
 	if !base.hasOldRules {
 		codec.SliceFunc(c, &r.CapacityRPS, codec.Uint[uint64])
+	}
+	if base.omitted&includesModelIDs != 0 {
+		codec.SliceFunc(c, &r.ModelIDs, codec.Uint[protocol.ModelID])
 	}
 	if base.omitted&includesOwnerships != 0 {
 		codec.Uint(c, &r.Shard)

@@ -116,8 +116,14 @@ func TestVersion2StaysReadable(t *testing.T) {
 
 func TestVersion4StaysReadable(t *testing.T) {
 	entry := encodeSample() // It has no RequestSize.MultibyteTokens.
-	require.EqualValues(t, 5, entry[0])
+	require.EqualValues(t, 6, entry[0])
 	entry[0] = 4
+	requireRecords(t, entry, newSampleRecords())
+}
+
+func TestVersion5StaysReadable(t *testing.T) {
+	entry := encodeSample() // It has no Plans.ModelIDs.
+	entry[0] = 5
 	requireRecords(t, entry, newSampleRecords())
 }
 

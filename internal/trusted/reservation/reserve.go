@@ -77,7 +77,7 @@ func sumCapacity(current *catalog.Catalog) []catalog.Model {
 	}
 	for index := range current.Workers {
 		if worker := &current.Workers[index]; worker.CountsAsCapacity() {
-			model := &models[worker.ModelID-1]
+			model := &models[current.FindModelIndex(worker.ModelID)]
 			model.LiveWorkers++
 			model.LiveSlots += uint64(worker.Slots)
 			model.LiveCapacityRPS += uint64(worker.CapacityRPS)
@@ -92,7 +92,8 @@ func reservePlan(published, next *catalog.Catalog, models []catalog.Model, plan 
 	contracts := slices.Clone(plan.Contracts)
 	byModel := make([][]*catalog.Contract, len(models))
 	for index := range contracts {
-		byModel[contracts[index].Model-1] = append(byModel[contracts[index].Model-1], &contracts[index])
+		model := next.FindModelIndex(contracts[index].Model)
+		byModel[model] = append(byModel[model], &contracts[index])
 	}
 	for index, model := range models {
 		apportion(byModel[index], model.LiveCapacityRPS)
@@ -105,12 +106,13 @@ func reservePlan(published, next *catalog.Catalog, models []catalog.Model, plan 
 		partition := Partition{decrease.Model, decrease.Shard}
 		usable[partition] = max(usable[partition], decrease.ReservedRPS)
 	}
-	totals := make([]uint64, len(models))
+	totals := modelRates{}
 	for partition, sum := range usable {
-		totals[partition.Model-1] += sum
+		totals[partition.Model] += sum
 	}
 	for index := range contracts {
-		if contract := &contracts[index]; totals[contract.Model-1] > models[contract.Model-1].LiveCapacityRPS {
+		contract := &contracts[index]
+		if totals[contract.Model] > models[next.FindModelIndex(contract.Model)].LiveCapacityRPS {
 			contract.ReservedRPS = min(contract.ReservedRPS, plan.Contracts[index].ReservedRPS)
 		}
 	}
@@ -162,9 +164,11 @@ func setPlans(published, next *catalog.Catalog, change *catalog.Change, plans ca
 
 // setModels adds the sums of the current plan to models, and puts the changed ones into change.
 func setModels(published *catalog.Catalog, change *catalog.Change, models []catalog.Model, plans catalog.Plans) {
+	next := catalog.Catalog{Models: models}
 	for _, contract := range plans.FindPlan(change.Time.Window()).Contracts {
-		models[contract.Model-1].FloorSumRPS += uint64(contract.FloorRPS)
-		models[contract.Model-1].ReservedRPS += uint64(contract.ReservedRPS)
+		model := next.GetModel(contract.Model)
+		model.FloorSumRPS += uint64(contract.FloorRPS)
+		model.ReservedRPS += uint64(contract.ReservedRPS)
 	}
 	change.Models = slices.DeleteFunc(models, func(model catalog.Model) bool {
 		previous := published.GetModel(model.ID)
