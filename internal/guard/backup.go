@@ -98,6 +98,9 @@ func RestoreBackups(ctx context.Context, config RestoreConfig) (_ []CopiedGroup,
 	if err := images.mergeSources(captured); err != nil {
 		return nil, err
 	}
+	if err := images.checkDivergedShards(ctx); err != nil {
+		return nil, err
+	}
 	images.dropRemovedVoters(images.getCatalog())
 	restored := identities[0]
 	if restored.Amendment, err = buildAmendment(images, config.Replacements); err != nil {

@@ -32,6 +32,8 @@ type groupImage struct {
 	creationEpoch protocol.ClusterEpoch
 	// endTime is the time of the last entry, or 0. leaseUntil is a shard's lease at that entry.
 	endTime, leaseUntil protocol.Time
+	// sourceCatalog is the catalog of the backup or data directory that has log.
+	sourceCatalog *catalog.Catalog
 }
 
 // imageSet has one image for each group.
@@ -87,6 +89,9 @@ func captureSource(
 				return nil, err
 			}
 		}
+	}
+	for _, image := range images {
+		image.sourceCatalog = images.getCatalog()
 	}
 	return images, images.removeLostShards(images.getCatalog())
 }

@@ -89,6 +89,11 @@ func (t *Tenant) Code(c *codec.Coder) {
 	codec.Flags(c, &t.RequireIdempotencyKey, &t.Deleted)
 }
 
+// IsPlaceholder reports whether the tenant only reserves the ID of one that a restore has lost.
+func (t *Tenant) IsPlaceholder() bool {
+	return t.Deleted && strings.TrimRight(t.Name, "#") == "#"+strconv.Itoa(int(t.ID))
+}
+
 // Model is a worker pool and its capacity.
 type Model struct {
 	ID   protocol.ModelID
