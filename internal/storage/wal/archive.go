@@ -47,12 +47,10 @@ func ArchivePruned(ctx context.Context, sourceDirectory, oldDirectory, archiveDi
 	if err != nil || pruned.Index == 0 {
 		return 0, err
 	}
-	if head, err := archive.readCheckpoint(headName); err == nil && head.Index >= pruned.Index {
-		if start, err := archive.readPruned(); err != nil || start.Index < pruned.Index {
-			return 0, err // An earlier call has finished.
-		}
-	}
 	old := directory{fileSystem: vfs.Default, path: oldDirectory}
+	if head, err := archive.readCheckpoint(headName); err == nil && head.Index >= pruned.Index {
+		return archive.prependSegments(ctx, old, head) // The source may have pruned to archive since.
+	}
 	reader, err := OpenReaderWithLostGaps(oldDirectory)
 	if err != nil || reader.Start.Index >= pruned.Index {
 		return 0, err
@@ -68,6 +66,56 @@ func ArchivePruned(ctx context.Context, sourceDirectory, oldDirectory, archiveDi
 		return 0, fmt.Errorf("archive %s starts after index %d: --copy-from needs a new directory", archive.path, start.Index)
 	}
 	return archive.extendArchive(ctx, old, reader.Start, pruned.Index)
+}
+
+// prependSegments copies the segments of archive old that precede the index at which archive d was started.
+// It does nothing after a call that has finished.
+func (d directory) prependSegments(ctx context.Context, old directory, head checkpointFile) (int, error) {
+	start, err := d.readPruned()
+	if err != nil || start.Index == 0 {
+		return 0, err
+	}
+	reader, err := OpenReaderWithLostGaps(old.path)
+	if err != nil || reader.Start.Index >= start.Index {
+		return 0, err
+	}
+	if archived, err := old.findCheckpoint(start.Index); err != nil {
+		return 0, err
+	} else if archived != start {
+		return 0, fmt.Errorf("%w; %s does not continue %s", ErrOtherHistory, d.path, old.path)
+	}
+	ranges, err := d.listSegments()
+	if err != nil {
+		return 0, err
+	}
+	firstIndex := getFirstArchivedIndex(ranges, head.Index)
+	if firstIndex > start.Index+1 {
+		return 0, fmt.Errorf("entries %d to %d were deleted from archive %s, so --copy-from would leave a gap",
+			start.Index+1, firstIndex-1, d.path)
+	}
+	lost := slices.DeleteFunc(reader.Gaps, func(gap Gap) bool { return gap.LastIndex >= firstIndex })
+	copiedCount := 0
+	for _, segment := range slices.Backward(reader.Segments) { // In this order, an interruption leaves no gap.
+		if segment.LastIndex >= firstIndex {
+			continue
+		}
+		r := segment.header.getRange()
+		data, _, _, err := old.readSegment(r)
+		if err == nil && r.lastIndex+1 < firstIndex {
+			err = d.updateLostRanges(ctx, lost, head.Index)
+		}
+		if err == nil {
+			err = d.copySegment(ctx, r, data)
+		}
+		if err == nil {
+			_, _, _, err = d.readSegment(r)
+		}
+		if err != nil {
+			return copiedCount, err
+		}
+		copiedCount, firstIndex = copiedCount+1, r.firstIndex
+	}
+	return copiedCount, d.writeCheckpoint(ctx, prunedName, head.Group, reader.Start)
 }
 
 // ArchiveLost copies the segments that a replication directory records as lost from an old archive to a new one.

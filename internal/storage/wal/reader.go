@@ -35,6 +35,8 @@ type Reader struct {
 	gapPolicy gapPolicy
 	// lost has the ranges that any of the directories records as lost, by first index.
 	lost []Gap
+	// disjointPaths are the directories that removeDisjointReplicas has omitted.
+	disjointPaths []string
 }
 
 // gapPolicy is what a Reader does at a missing range.
@@ -206,6 +208,39 @@ func readSources(fileSystem vfs.FS, paths []string) ([]source, error) {
 	return listings, nil
 }
 
+// removeDisjointReplicas omits the replicas whose sealed history ends before a range that the others have pruned and
+// that no listing has. Such a replica is abandoned or behind, so the range is no damage. Archives always remain.
+func removeDisjointReplicas(listings []source) (remaining []source, disjointPaths []string) {
+	var startIndex uint64
+	for _, listing := range listings {
+		if listing.head.Group != listings[0].head.Group {
+			return listings, nil // The caller reports it.
+		} else if !listing.isArchive() {
+			startIndex = max(startIndex, listing.pruned.Index)
+		}
+	}
+	isDisjoint := func(listing source) bool {
+		reachesStart := func(segment Segment) bool { return segment.LastIndex >= startIndex }
+		return listing.head.Index < startIndex && !slices.ContainsFunc(listing.segments, reachesStart) &&
+			!listing.isArchive()
+	}
+	for range listings { // Each pass adjoins at least one more listing, or changes nothing.
+		for _, listing := range listings {
+			if !isDisjoint(listing) && len(listing.segments) > 0 {
+				startIndex = min(startIndex, listing.getStart().Index)
+			}
+		}
+	}
+	for _, listing := range listings {
+		if listing.pruned.Index < startIndex && isDisjoint(listing) {
+			disjointPaths = append(disjointPaths, listing.path)
+		} else {
+			remaining = append(remaining, listing)
+		}
+	}
+	return remaining, disjointPaths
+}
+
 func openReader(fileSystem vfs.FS, paths []string) (*Reader, error) {
 	return mergeDirectories(fileSystem, paths, rejectGaps)
 }
@@ -218,8 +253,9 @@ func mergeDirectories(fileSystem vfs.FS, paths []string, policy gapPolicy) (*Rea
 	if err != nil {
 		return nil, err
 	}
+	listings, disjointPaths := removeDisjointReplicas(listings)
 	last := &listings[len(listings)-1]
-	reader := &Reader{Group: last.head.Group, Start: last.getStart(), gapPolicy: policy}
+	reader := &Reader{Group: last.head.Group, Start: last.getStart(), gapPolicy: policy, disjointPaths: disjointPaths}
 	oldestPruned := last.pruned.Index
 	var segments []Segment
 	var anchors []Checkpoint

@@ -1,0 +1,99 @@
+package wal
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// createSealedStore returns a store with entryCount committed entries, of which the first 5 are sealed.
+func createSealedStore(t *testing.T, entryCount uint64) *Store {
+	store := createStore(t, buildOptions(nil, t.TempDir()), entryCount)
+	t.Cleanup(func() { assert.NoError(t, store.Close()) })
+	require.NoError(t, store.Append(t.Context(), Batch{State: buildBatch(entryCount, 0).State}))
+	sealUntil(t, store, 5)
+	return store
+}
+
+func sealUntil(t *testing.T, store *Store, lastIndex uint64) {
+	for head := store.getHead(); head.Index < lastIndex; head = store.getHead() {
+		_, err := store.Seal(t.Context(), head, buildEntries(head.Index+1, head.Index+5))
+		require.NoError(t, err)
+	}
+}
+
+func pruneToNewArchive(t *testing.T, store *Store) (archive string) {
+	archive = t.TempDir()
+	_, err := Archive(t.Context(), store.path, archive)
+	require.NoError(t, err)
+	_, err = Prune(t.Context(), store.path, archive)
+	require.NoError(t, err)
+	return archive
+}
+
+func TestArchivePrunedCompletesAnArchiveInUse(t *testing.T) {
+	store := createSealedStore(t, 22)
+	sealUntil(t, store, 10)
+	oldArchive := pruneToNewArchive(t, store)
+	sealUntil(t, store, 20)
+	newArchive := pruneToNewArchive(t, store)
+	for _, expectedCount := range []int{2, 0} {
+		copiedCount, err := ArchivePruned(t.Context(), store.path, oldArchive, newArchive)
+		require.NoError(t, err)
+		require.Equal(t, expectedCount, copiedCount)
+		report, err := Verify(t.Context(), newArchive)
+		require.NoError(t, err)
+		require.Equal(t, []uint64{1, 20}, []uint64{report.FirstIndex, report.LastIndex})
+		require.NoError(t, os.RemoveAll(oldArchive))
+	}
+}
+
+func TestArchivePrunedLeavesNoUnrecordedGap(t *testing.T) {
+	store := createSealedStore(t, 27)
+	sealUntil(t, store, 15)
+	require.NoError(t, os.Remove(getSegmentPath(store.path, 6)))
+	recordGaps(t, store)
+	oldArchive := pruneToNewArchive(t, store)
+	sealUntil(t, store, 25)
+	newArchive, truncatedArchive := pruneToNewArchive(t, store), t.TempDir()
+	require.NoError(t, os.CopyFS(truncatedArchive, os.DirFS(newArchive)))
+	require.NoError(t, os.Remove(getSegmentPath(truncatedArchive, 16)))
+
+	_, err := ArchivePruned(t.Context(), store.path, oldArchive, truncatedArchive)
+	require.ErrorContains(t, err, "entries 16 to 20 were deleted")
+	copiedCount, err := ArchivePruned(t.Context(), store.path, oldArchive, newArchive)
+	require.NoError(t, err)
+	require.Equal(t, 2, copiedCount)
+	requireLostRanges(t, newArchive, Gap{6, 10})
+}
+
+func TestPrunedRangeAfterAnAbandonedReplicaIsNoDamage(t *testing.T) {
+	abandoned, current := createSealedStore(t, 7), createHistory(t)
+	archive := pruneToNewArchive(t, current)
+	for _, test := range []struct {
+		paths      []string
+		firstIndex uint64
+	}{
+		{[]string{abandoned.path, current.path}, 16},
+		{[]string{current.path, abandoned.path}, 16},
+		{[]string{abandoned.path, current.path, archive}, 1},
+		{[]string{abandoned.path, current.path, createHistory(t).path}, 1},
+	} {
+		reader, err := OpenReaderAfterGaps(test.paths...)
+		require.NoError(t, err)
+		require.Equal(t, []uint64{test.firstIndex, 17}, []uint64{reader.Start.Index + 1, reader.GetLastIndex()})
+		_, err = Verify(t.Context(), test.paths...)
+		require.NoError(t, err)
+	}
+
+	staleArchive := t.TempDir()
+	_, err := Archive(t.Context(), abandoned.path, staleArchive)
+	require.NoError(t, err)
+	_, err = Verify(t.Context(), staleArchive, abandoned.path, current.path)
+	require.ErrorContains(t, err, "entries 6 to 15 are missing")
+	require.NoError(t, os.Remove(getSegmentPath(abandoned.path, 1)))
+	_, err = Verify(t.Context(), abandoned.path, current.path)
+	require.ErrorContains(t, err, "entries 1 to 5 are missing")
+}
