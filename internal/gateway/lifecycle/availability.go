@@ -30,7 +30,7 @@ func (w *WorkerClient) answerAvailabilityRequest(now time.Duration, link *Link) 
 		return
 	}
 	var answer protocol.Availability
-	if !w.isListenerClosed && w.isFresh() && !w.catalog.Restore.Suspension.APIKeys {
+	if !w.isListenerClosed && w.isFresh() && !w.catalog.Restore.Suspension.CoversAPIKeys() {
 		answer.Shards = w.listAvailableShards()
 		answer.HasAllShards = len(answer.Shards) == len(w.catalog.Shards)
 		answer.Exclusions = w.listExclusions()

@@ -35,7 +35,7 @@ func newRestoreStatus(restore catalog.Restore) *RestoreStatus {
 		return nil
 	}
 	status := &RestoreStatus{Epoch: uint64(restore.Epoch), ResumedAt: restore.ResumedAt.UTC(),
-		Acknowledged: restore.Loss == catalog.LossAcknowledged, APIKeysSuspended: restore.Suspension.APIKeys}
+		Acknowledged: restore.Loss == catalog.LossAcknowledged, APIKeysSuspended: restore.Suspension.CoversAPIKeys()}
 	status.ShardsOnly = !status.Acknowledged && restore.Suspension.LastKeyID == 0
 	if restore.LostAfter != 0 {
 		status.LostAfter = restore.LostAfter.UTC()

@@ -44,8 +44,12 @@ func (s Suspension) Covers(key *Key) bool {
 	if key.Tenant == 0 {
 		return s.AdminTokens
 	}
-	return s.APIKeys
+	return s.CoversAPIKeys()
 }
+
+// CoversAPIKeys reports whether the API keys up to LastKeyID are suspended. Version 0.3.0 cleared APIKeys on a
+// gateway's report, which may have lacked revocations. Only the acknowledgement clears AdminTokens.
+func (s Suspension) CoversAPIKeys() bool { return s.APIKeys || s.AdminTokens }
 
 // Code implements codec.Codable.
 func (r *Restore) Code(c *codec.Coder) {
