@@ -15,34 +15,33 @@ import (
 	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
-func TestRestoreRefusesBackupsThatGiveOneIDToTwoTenants(t *testing.T) {
+func TestRestoreRefusesBackupsWithDivergedTenants(t *testing.T) {
 	t.Parallel()
 	c, key := startDeployedCluster(t)
-	createTenant := func(name string) {
-		path := filepath.Join(t.TempDir(), "tenants.yaml")
-		require.NoError(t, os.WriteFile(path, []byte("tenants: [{name: "+name+"}]"), 0o600))
-		c.requireSuccess("apply", "-f", path)
+	backUpWithoutFirstShard := func() string {
+		backup := c.backUpSecondGuard(0)
+		require.NoError(t, os.RemoveAll(filepath.Join(backup, "shard-0")))
+		return backup
 	}
+	c.requireSuccess("shard", "add")
 	restored := c.backUpSecondGuard(0)
 	c.requireSuccess("key", "create", "acme")
 	compatible := c.backUpSecondGuard(0)
-	createTenant("first")
-	conflicting := c.backUpSecondGuard(0)
+	c.requireSuccess("shard", "move", "acme", "1")
+	moved, movedPartial := c.backUpSecondGuard(0), backUpWithoutFirstShard()
 	c.restoreGuards([]int{1, 2, 3}, key, "--from", restored)
-	createTenant("second")
-	latest, controlOnly := c.backUpSecondGuard(0), c.backUpSecondGuard(0)
-	require.NoError(t, os.RemoveAll(filepath.Join(controlOnly, "shard-0")))
+	latest, latestPartial := c.backUpSecondGuard(0), backUpWithoutFirstShard()
 
 	restoreBackups := func(first, second string) error {
 		_, err := runCommand(t, "restore", "--from", first, "--from", second, "--name", "guard-1", "--data-dir", t.TempDir())
 		return err
 	}
-	require.ErrorContains(t, restoreBackups(conflicting, controlOnly), `is both "first" and "second"`)
-	require.ErrorContains(t, restoreBackups(controlOnly, conflicting), `is both "first" and "second"`)
-	require.NoError(t, restoreBackups(restored, controlOnly))
-	require.NoError(t, restoreBackups(compatible, controlOnly))
-	require.NoError(t, restoreBackups(restored, conflicting))
-	require.NoError(t, restoreBackups(conflicting, latest), "no log of the conflicting backup is used")
+	require.ErrorContains(t, restoreBackups(moved, latestPartial), `tenant "acme" is on different shards`)
+	require.ErrorContains(t, restoreBackups(latestPartial, moved), `tenant "acme" is on different shards`)
+	require.NoError(t, restoreBackups(restored, latestPartial))
+	require.NoError(t, restoreBackups(compatible, latestPartial))
+	require.NoError(t, restoreBackups(restored, movedPartial), "the move is within one history")
+	require.NoError(t, restoreBackups(moved, latest), "no log of the diverged backup is used")
 }
 
 // Version 0.2.0 continues a restored log without an epoch. So does this version if each replica keeps its identity
