@@ -33,7 +33,8 @@ func WriteWithDirectoryOwner(path string, data []byte, mode fs.FileMode) error {
 func getOwnerID(info fs.FileInfo) int { return int(info.Sys().(*syscall.Stat_t).Uid) }
 
 // InheritOwner keeps the new file at descriptor usable for the writers of directory, if root created it. The file gets
-// the owner and group of directory. If that owner is root, a group that can write gets the owner's permissions.
+// the owner and group of directory. If that owner is root, a group that can write gets the owner's permissions,
+// as does each writer in the directory's ACL.
 func InheritOwner(descriptor uintptr, directory string) error {
 	info, err := os.Stat(directory)
 	if err != nil {
@@ -50,6 +51,10 @@ func InheritOwner(descriptor uintptr, directory string) error {
 	if err := syscall.Fstat(int(descriptor), &status); err != nil {
 		return os.NewSyscallError("fstat", err)
 	}
+	if err := inheritACL(int(descriptor), directory); err != nil {
+		return err
+	}
 	mode := fs.FileMode(status.Mode &^ syscall.S_IFMT)
-	return os.NewSyscallError("fchmod", syscall.Fchmod(int(descriptor), uint32(mode|mode&syscall.S_IRWXU>>3)))
+	groupMode := (mode & syscall.S_IRWXU >> 3) & info.Mode()
+	return os.NewSyscallError("fchmod", syscall.Fchmod(int(descriptor), uint32(mode|groupMode)))
 }
