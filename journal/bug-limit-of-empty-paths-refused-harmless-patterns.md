@@ -1,4 +1,4 @@
-# The limit of empty paths refused harmless patterns
+# The limit of empty paths refused harmless patterns (partly open)
 
 - **Found by** an independent tester (a model) of model servers. No release had this regression.
 - **Symptom.** `^((.*)?\n?){1,10}$` and four similar patterns got 400. Sent directly, they take at most 0.12 s on llama.cpp and 0.66 s on Ollama.
@@ -13,4 +13,4 @@
   For it and on Ollama, the limit is 512. A limit of 1,024 admitted no more of the five patterns, and let a loop with 45 overlapping alternatives take 2.3 s on Ollama, against 0.54 s at 256.
 - **Cost.** That loop takes 1.6 s on Ollama at 512.
 - **Test.** `TestLimitOfEmptyPathsDependsOnTheServer`.
-- **Later.** On Ollama, four of the five stayed refused. Their bounds are 5,184 to 28,672 paths, and other patterns take 2.4 s at 4,096. A [count of steps](bug-pattern-check-omitted-steps.md) now admits them: `TestOllamaGetsAPatternWithNestedOptionalTerms`.
+- **Open.** On Ollama, four of the five stay refused. Their bounds are 5,184 to 28,672 paths, and other patterns take 2.4 s at 4,096. Admitting them by a count of steps [failed and was undone](bug-higher-limit-of-empty-paths-slowed-ollama.md). Expected to fail: `TestOllamaGetsAPatternWithNestedOptionalTerms`.

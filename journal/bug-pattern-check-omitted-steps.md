@@ -16,8 +16,8 @@
 - **Cause.** The check bounded transitions and empty paths separately, but the time grows with their product and with the rules on each path.
   It counted no transition from an ambiguous term into one with other characters. It bounded the depth of groups, but each quantifier also nests a rule.
 - **Fix.** It also estimates the steps of the ambiguous parts: at most 65,536, and on Ollama 131,072 with each path counted. A term may have 4 quantifiers.
-  On Ollama, a pattern of up to 128 bytes may exceed 512 paths if all its steps are within that limit.
-- **Cost.** Of 407 patterns from libraries and testers, none is newly refused. Of 27,000 random ones, 4 are, on Ollama only, and 108 are newly accepted there. The slowest of 60 of those took 0.71 s.
+  On Ollama, a pattern of up to 128 bytes could also exceed 512 paths if all its steps were within that limit. That part [was undone](bug-higher-limit-of-empty-paths-slowed-ollama.md).
+- **Cost.** Of 407 patterns from libraries and testers, none is newly refused. Of 27,000 random ones, 4 are, on Ollama only, and that part accepted 108 more there. The slowest of 60 of those took 0.71 s.
   The estimate is not tight: those 4 took under 0.5 s, and the accepted `^(.*){50}(|){3}(.*){49}$` takes 1.6 s on Ollama.
   The check takes twice as long, about 0.8 s for a pattern of 1 MB, outside the event loop.
-- **Test.** `TestRepetitionOfDeeplyNestedGroupsIsRefused`, `TestManyAlternativesAfterAnAmbiguousTermAreRefused`, `TestChainOfQuantifiersKeepsLlamaCppLive`, `TestOllamaGetsAPatternWithNestedOptionalTerms`.
+- **Test.** `TestRepetitionOfDeeplyNestedGroupsIsRefused`, `TestManyAlternativesAfterAnAmbiguousTermAreRefused`, `TestChainOfQuantifiersKeepsLlamaCppLive`.

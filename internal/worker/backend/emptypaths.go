@@ -8,10 +8,10 @@ import (
 const (
 	// maxEmptyPaths bounds emptyPaths.maxCount. Ollama follows each path, on the thread that generates for every slot.
 	maxEmptyPaths = 512
-	// maxShortPatternEmptyPaths applies instead to a pattern of at most maxShortPatternBytes, on Ollama only within
-	// maxOllamaSteps. The time of llama.cpp grows with the terms on the paths, not with the count of paths.
-	maxShortPatternEmptyPaths = maxTermCount - 1
-	maxShortPatternBytes      = 128
+	// maxLlamaCppEmptyPaths applies instead to a pattern of at most maxShortPatternBytes. The time of llama.cpp grows
+	// with the terms on the paths, not with the count of paths.
+	maxLlamaCppEmptyPaths = maxTermCount - 1
+	maxShortPatternBytes  = 128
 	// maxEmptyTerms bounds a pattern's terms without a character, such as "()" and "a{0}". Both servers visit each.
 	maxEmptyTerms = 10
 )

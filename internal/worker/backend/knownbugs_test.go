@@ -204,10 +204,23 @@ func TestPreemptibleUnaryChatWithToolsKeepsItsLogprobs(t *testing.T) {
 
 func TestLlamaCppGetsAPatternForWordsOfAMinimumLength(t *testing.T) {
 	const reason = "a pattern that the server can serve is refused"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		checker := schemaChecker{isLlamaCpp: true}
-		require.NoError(t, checker.checkPattern(rewritePattern(`^([a-z]{2,30} ?){1,100}$`)), reason)
-	})
+	var codes []string
+	for index := range 250 {
+		codes = append(codes, fmt.Sprintf("%c%c", 'A'+index/25, 'A'+index%25))
+	}
+	for name, pattern := range map[string]string{
+		"100 words":              `^([a-z]{2,30} ?){1,100}$`,
+		"50 words and 50 codes":  `^([a-z]{2,20} ?){1,50}(` + strings.Join(codes[:50], "|") + `)$`,
+		"50 words and 250 codes": `^([a-z]+ ?){1,50}(` + strings.Join(codes, "|") + `)$`,
+		"5 words and 250 codes":  `^([a-z]{1,30} *){1,5}(` + strings.Join(codes, "|") + `)$`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+				checker := schemaChecker{isLlamaCpp: true}
+				require.NoError(t, checker.checkPattern(rewritePattern(pattern)), reason)
+			})
+		})
+	}
 }
 
 func TestLlamaCppGetsAWordListWithEscapedPunctuation(t *testing.T) {
@@ -224,6 +237,14 @@ func TestLlamaCppGeneratesOneHundredWordsOfAShorthandClass(t *testing.T) {
 	knownbug.ExpectFailure(t, schemaMismatchReason, func(t *testing.T) {
 		config, _ := startLlamaServer(t)
 		checkWordListOutput(t, startFixture(t, config, 2, time.Second), `^A: (?:\w{1,30},?){0,100}[.]?$`)
+	})
+}
+
+func TestOllamaGetsAPatternWithNestedOptionalTerms(t *testing.T) {
+	knownbug.ExpectFailure(t, errAmbiguousPattern.Error(), func(t *testing.T) {
+		for _, pattern := range emptyPathPatterns {
+			assert.NoError(t, new(schemaChecker).checkPattern(rewritePattern(pattern)))
+		}
 	})
 }
 

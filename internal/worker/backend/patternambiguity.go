@@ -83,8 +83,8 @@ func (t patternTerm) matchesEmptyText() bool { return t.emptyPaths.matchCount > 
 // checkAmbiguity takes the term of a whole pattern, of patternBytes.
 func (t patternTerm) checkAmbiguity(patternBytes int, isLlamaCpp bool) error {
 	emptyPathLimit := int64(maxEmptyPaths)
-	if patternBytes <= maxShortPatternBytes && (isLlamaCpp || t.pathSteps.getTotalCount() <= maxOllamaSteps) {
-		emptyPathLimit = maxShortPatternEmptyPaths
+	if isLlamaCpp && patternBytes <= maxShortPatternBytes {
+		emptyPathLimit = maxLlamaCppEmptyPaths
 	}
 	switch {
 	case t.ambiguousCount > maxAmbiguousTransitions, t.emptyPaths.maxCount > emptyPathLimit:

@@ -78,8 +78,8 @@ func TestLimitOfEmptyPathsDependsOnTheServer(t *testing.T) {
 		assert.NoError(t, llamaCpp.checkPattern(rewritePattern(pattern)))
 	}
 	require.NoError(t, ollama.checkPattern(`^([a-z]? ?){0,20}([0-9]? ?){0,20}$`))
-	require.NoError(t, ollama.checkPattern(`^(a?|b?){12}$`))
-	require.ErrorIs(t, ollama.checkPattern(`^(a?|b?){13}$`), errAmbiguousPattern)
+	require.NoError(t, ollama.checkPattern(`^(a?|b?){9}$`))
+	require.ErrorIs(t, ollama.checkPattern(`^(a?|b?){10}$`), errAmbiguousPattern)
 	require.ErrorIs(t, llamaCpp.checkPattern(`^(a?|b?){15}$`), errAmbiguousPattern)
 	require.ErrorIs(t, llamaCpp.checkPattern(`^(a`+strings.Repeat("|", 2000)+`)$`), errAmbiguousPattern)
 }
@@ -93,9 +93,9 @@ func TestPatternWithManyEmptyTermsIsRefused(t *testing.T) {
 	}
 }
 
-func TestOllamaGetsAPatternWithNestedOptionalTerms(t *testing.T) {
-	for _, pattern := range emptyPathPatterns {
-		assert.NoError(t, new(schemaChecker).checkPattern(rewritePattern(pattern)))
+func TestOllamaGetsNoLoopWithManyEmptyPaths(t *testing.T) {
+	for _, pattern := range []string{`^(.+(.*(.?.?){0,2}){0,6}|.{2}|.?.)*$`, `^(.*.+|.+((.?.*|.{0,10}.*)?|){5})*$`} {
+		assert.ErrorIs(t, new(schemaChecker).checkPattern(rewritePattern(pattern)), errAmbiguousPattern, pattern)
 	}
 }
 

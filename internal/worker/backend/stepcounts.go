@@ -5,7 +5,7 @@ import "math"
 const (
 	// maxAmbiguousSteps bounds ambiguousCount of patternTerm.distinctSteps on both servers.
 	maxAmbiguousSteps = 1 << 16
-	// maxOllamaSteps bounds ambiguousCount of patternTerm.pathSteps. With over maxEmptyPaths, it bounds their total.
+	// maxOllamaSteps bounds ambiguousCount of patternTerm.pathSteps.
 	maxOllamaSteps = 1 << 17
 	// maxStepCount is where stepCounts saturate.
 	maxStepBits  = 24
@@ -23,8 +23,6 @@ type stepCounts struct {
 	// ambiguousCount counts the steps of patternTerm.ambiguousCount.
 	ambiguousCount float64
 }
-
-func (s stepCounts) getTotalCount() float64 { return s.entryCount + s.innerCount + s.exitCount }
 
 func (s stepCounts) saturateCounts() stepCounts {
 	s.matchCount, s.exitCount = min(s.matchCount, maxStepCount), min(s.exitCount, maxStepCount)
