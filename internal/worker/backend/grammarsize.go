@@ -60,11 +60,11 @@ func (g grammarChecker) addGrammarBytes(byteCount int) error {
 	return nil
 }
 
-// addCopies counts a repetition. The server expands no bound above that of an array's items.
-func (g grammarChecker) addCopies(minimum, maximum float64) {
+// addCopies counts a repetition of elementCount elements. The server expands no bound above that of an array's items.
+func (g grammarChecker) addCopies(minimum, maximum float64, elementCount int) {
 	for _, count := range []float64{maximum, minimum} {
 		if count > 0 && count <= maxOllamaRepetitions+1 {
-			g.parent.copyCount += int(count)
+			g.parent.copyCount += int(count) * elementCount
 			return
 		}
 	}
@@ -73,7 +73,32 @@ func (g grammarChecker) addCopies(minimum, maximum float64) {
 func (g grammarChecker) addCopiesOfBounds(schema map[string]any, lowerKeyword, upperKeyword string) {
 	minimum, _ := schema[lowerKeyword].(float64)
 	maximum, _ := schema[upperKeyword].(float64)
-	g.addCopies(minimum, maximum)
+	g.addCopies(minimum, maximum, 1)
+}
+
+// addCopiesOfPattern counts each character of a literal that ends in an escape or a quotation mark, because the
+// converter repeats the whole of it.
+func (g grammarChecker) addCopiesOfPattern(pattern string) {
+	for literalLength, elementCount := 0, 1; pattern != ""; {
+		token := pattern[:max(measurePatternToken(pattern), 1)]
+		pattern = pattern[len(token):]
+		switch {
+		case token == "{" || token == "[":
+			return // It is unmatched, so the converter reports an error.
+		case isSkippedGroup(token): // A quantifier after it applies to the term before it.
+		case token == `"` || token[0] == '\\':
+			literalLength++
+			elementCount = literalLength
+		case isLiteralToken(token):
+			literalLength, elementCount = literalLength+1, 1
+		default:
+			if token[0] == '{' {
+				counts, _ := parseRepetition(token)
+				g.addCopies(float64(counts.minimum), float64(counts.maximum), elementCount)
+			}
+			literalLength, elementCount = 0, 1
+		}
+	}
 }
 
 // measureRuleName allows for the suffix that makes a name unique, and for a built-in rule's name in its place.
@@ -318,16 +343,7 @@ func (g grammarChecker) checkPattern(pattern string, nameBytes int) error {
 			return fmt.Errorf(`the model server cannot process the schema's "pattern" %.100q: %w`, pattern, err)
 		}
 	}
-	for rest := pattern; rest != ""; {
-		token := rest[:max(measurePatternToken(rest), 1)]
-		rest = rest[len(token):]
-		if len(token) > 1 && token[0] == '{' {
-			counts, _ := parseRepetition(token)
-			g.addCopies(float64(counts.minimum), float64(counts.maximum))
-		} else if token == "{" || token == "[" {
-			break // It is unmatched, so the converter reports an error.
-		}
-	}
+	g.addCopiesOfPattern(strings.TrimPrefix(pattern, "^"))
 	// Each counted repetition has a rule of its own.
 	ruleBytes := 2*measureRuleName(nameBytes+len("root-999999")) + ruleSyntaxBytes
 	return g.addGrammarBytes(len(`"\"" `)*len(pattern) + strings.Count(pattern, "{")*ruleBytes)

@@ -87,3 +87,17 @@ func TestSchemaWithTooManyCopiesIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestRepetitionOfALongLiteralIsRefused(t *testing.T) {
+	// The last escape of each suffix prevents the rewrite, and the server expands the repetition before it fails there.
+	for _, suffix := range []string{`\.{1999}\d`, `"{1,1999}\-`, `\.(?=a){1999,}\d`} {
+		checkLiteral := func(literal string) error {
+			body := "{" + formatSchemaField(formatPatternSchemas("^" + literal + suffix + "$")[0]) + "}"
+			_, err := new(Backend).rewriteRequest(&profile{isLlamaCpp: true}, &call{job: new(core.Job)}, []byte(body))
+			return err
+		}
+		require.NoError(t, checkLiteral(strings.Repeat("a", 999)), suffix)
+		require.NoError(t, checkLiteral("("+strings.Repeat("a", 1000)+")"), suffix)
+		require.ErrorIs(t, checkLiteral(strings.Repeat("a", 1000)), errTooManyCopies, suffix)
+	}
+}
