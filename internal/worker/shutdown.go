@@ -61,12 +61,14 @@ func (a *agent) shutDown(ctx context.Context) {
 }
 
 // saveAndWaitForCommits saves the results once their transfers have ended. Unless the worker is drained, and so stays
-// anyway, it also waits until its completions are committed, because an exit would fail their tickets.
+// anyway, it also waits until its completions are committed, because an exit would fail their tickets, and until
+// its withdrawal is committed, because only that answer rules out a drain.
 func (a *agent) saveAndWaitForCommits(ctx context.Context, isOverdue func() bool) error {
 	start, isCommitPending := time.Now(), false
 	mayExit := func(now protocol.Time, host *core.Host) bool {
 		skipsWait := isOverdue() || a.isDrainedLocked(host)
-		isCommitPending = !skipsWait && host.HasUnconfirmedCompletion(a.commits.getCommittedBefore)
+		isCommitPending = !skipsWait &&
+			(host.HasUnconfirmedCompletion(a.commits.getCommittedBefore) || a.needsDrainStateLocked(host))
 		return skipsWait || !isCommitPending && !host.HasActiveReader(now)
 	}
 	a.waitForGateways(ctx, func(now protocol.Time, host *core.Host) bool {
@@ -76,7 +78,7 @@ func (a *agent) saveAndWaitForCommits(ctx context.Context, isOverdue func() bool
 	if !isCommitPending {
 		return err
 	}
-	a.config.Logger.Warn("waiting for the guards to commit the last completions", "save_error", err)
+	a.config.Logger.Warn("waiting for the guards to commit the withdrawal and the last completions", "save_error", err)
 	a.waitForGateways(ctx, mayExit)
 	return a.saveResults()
 }
@@ -132,6 +134,16 @@ func (a *agent) isDrained() (isDrained bool) {
 
 func (a *agent) isDrainedLocked(host *core.Host) bool {
 	return a.config.ResumesShutdown || isAnyWorkerDrained(host)
+}
+
+// needsDrainStateLocked reports whether the worker may have missed a drain while clients can still fetch its results.
+func (a *agent) needsDrainStateLocked(host *core.Host) bool {
+	return a.retention.latest.HasAllShards && host.HasUnfetchedResult() &&
+		slices.ContainsFunc(host.GetWorkers(), func(worker *core.Worker) bool {
+			lease := worker.Lease
+			return lease.Health != protocol.WorkerStopping &&
+				(lease.State == protocol.LeaseGranted || lease.State == protocol.LeasePending)
+		})
 }
 
 func isAnyWorkerDrained(host *core.Host) bool {

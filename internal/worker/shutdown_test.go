@@ -9,6 +9,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 	"github.com/floorguard/floorguard/internal/worker/core"
 	"github.com/floorguard/floorguard/internal/worker/workertest"
 )
@@ -149,4 +150,38 @@ func TestSilentShardDelaysNoCommitOfAnotherShard(t *testing.T) {
 	for shard := range protocol.ShardID(2) {
 		require.Less(t, tracker.getCommittedBefore(shard), completedAt, "a gap applies to every shard")
 	}
+}
+
+func TestStoppingWorkerWaitsForItsDrainStateWhileClientsCanFetch(t *testing.T) {
+	t.Parallel()
+	guards := startFakeGuards(t, 1)
+	resultPath, terminate, exited := startWorkerWithResult(t, guards)
+	gateway := guards.dialWorker(pki.RoleGateway, guards.waitForWorker("w", protocol.WorkerHealthy).Registration.Address)
+	go func() {
+		for frame, _, err := gateway.Read(); err == nil; frame, _, err = gateway.Read() {
+			if frame == protocol.FrameAvailabilityRequest {
+				gateway.Send(protocol.FrameAvailability, &protocol.Availability{HasAllShards: true})
+			}
+		}
+	}()
+	time.Sleep(3 * commitTimeout) // Until then, the wait for the completion's commit would keep the worker running too.
+	guards.updateState(func() { guards.silent[0] = true })
+	terminate()
+	require.Never(t, func() bool { return len(exited) > 0 }, 3*withdrawalTimeout, shutdownPollInterval)
+	guards.updateState(func() { guards.silent[0] = false })
+	require.NoError(t, <-exited)
+	requireOneResultFile(t, resultPath)
+}
+
+func TestIsolatedWorkerWaitsForItsDrainState(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "the drained worker has exited", func(t *testing.T) {
+		guards := startFakeGuards(t, 1)
+		_, terminate, exited := startWorkerWithResult(t, guards)
+		time.Sleep(3 * commitTimeout) // Until then, the wait for the completion's commit would keep the worker running too.
+		guards.updateState(func() { guards.silent[0], guards.isDrained = true, true })
+		terminate()
+		hasExited := func() bool { return len(exited) > 0 }
+		require.Never(t, hasExited, testTimeout, shutdownPollInterval, "the drained worker has exited")
+	})
 }
