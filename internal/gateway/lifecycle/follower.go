@@ -8,9 +8,6 @@ import (
 )
 
 const (
-	// MaxCatalogAge is the age up to which a catalog is fresh. An older one admits
-	// and refuses nothing, which bounds how long a revoked key still works.
-	MaxCatalogAge = time.Second
 	// catalogSilenceTimeout is the time without progress after which another guard is followed.
 	catalogSilenceTimeout = 300 * time.Millisecond
 	// outageSilenceTimeout replaces it once every guard was tried, because a move may cost a snapshot.
@@ -33,7 +30,7 @@ type follower struct {
 
 // IsCatalogFresh reports whether state may be used at a cluster time, which is 0 when unknown.
 func IsCatalogFresh(state *catalog.Catalog, now protocol.Time) bool {
-	return now != 0 && now.Sub(state.Time) < MaxCatalogAge
+	return now != 0 && now.Sub(state.Time) < protocol.MaxCatalogAge
 }
 
 // subscribe moves the subscription to the next guard.

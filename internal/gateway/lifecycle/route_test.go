@@ -87,6 +87,6 @@ func TestSnapshotThatOutlastsItsTimeoutIsAdopted(t *testing.T) {
 	require.NotSame(t, formerSource, h.Guards.follower.source)
 	snapshot := h.catalog.Snapshot()
 	snapshot.Version += 10
-	h.Guards.HandleCatalog(h.time+2*MaxCatalogAge, formerSource, snapshot, true)
+	h.Guards.HandleCatalog(h.time+2*protocol.MaxCatalogAge, formerSource, snapshot, true)
 	require.Equal(t, snapshot.Version, h.catalog.Version, "the next subscription must not need another snapshot")
 }

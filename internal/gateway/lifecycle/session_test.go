@@ -202,7 +202,7 @@ func TestStaleCatalogNeverShedsOrAdmits(t *testing.T) {
 		},
 	)
 	h.catalogFrozen = true
-	h.runFor(MaxCatalogAge)
+	h.runFor(protocol.MaxCatalogAge)
 	h.takeItems()
 	unavailable := h.submit(newRequest(bestEffortTenant))
 	h.runFor(1100 * time.Millisecond)

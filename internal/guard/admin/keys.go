@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
-	"time"
 
 	"github.com/floorguard/floorguard/internal/base/wait"
 	"github.com/floorguard/floorguard/internal/cli/config"
@@ -17,8 +16,8 @@ import (
 )
 
 // keyPropagationDelay passes between the commit of an API key and the answer, so that a script can use the key at once.
-// A healthy gateway has a change within 50 ms: one Raft heartbeat to its guard, and one flush of its connection.
-const keyPropagationDelay = 100 * time.Millisecond
+// By then every catalog without the key is stale, so no gateway can call the key invalid.
+const keyPropagationDelay = protocol.MaxCatalogAge
 
 // keyHandlers serves one kind of key, so that a request for API keys never touches an admin token.
 type keyHandlers struct {
@@ -83,7 +82,7 @@ func (h keyHandlers) createKeys(ctx context.Context, r *request) (any, error) {
 		}
 	}
 	if h.kind == APIKeys {
-		wait.Sleep(ctx, keyPropagationDelay)
+		wait.Sleep(context.WithoutCancel(ctx), keyPropagationDelay)
 	}
 	return keys, nil
 }

@@ -30,6 +30,9 @@ const (
 	SessionHeartbeatInterval = 100 * time.Millisecond
 	// SessionTimeout is the silence after which the leader drops a session's holds.
 	SessionTimeout = time.Second
+	// MaxCatalogAge is the age up to which a gateway's catalog is fresh. An older one admits
+	// and refuses nothing, which bounds how long a revoked key still works, and a new one is unknown.
+	MaxCatalogAge = time.Second
 	// MaxAttemptAge bounds decision_timeout: an older arrival stamp is not decided.
 	MaxAttemptAge = 5 * time.Second
 	// MaxAttemptLead bounds how far an arrival stamp may be ahead of the leader's clock.
