@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"strings"
@@ -23,6 +24,7 @@ type tokenCounter struct {
 	// prompt and completion are the totals.
 	prompt, completion int64
 	hasPromptCount     bool
+	hasChoice          bool
 	// sequences has each choice, and prompts the token count of each prompt.
 	sequences indexedValues[sequenceCount]
 	prompts   indexedValues[int64]
@@ -114,7 +116,11 @@ func (t *tokenCounter) getTokens() core.Tokens {
 }
 
 // checkFinished fails if a choice has no finish_reason, which is how Ollama reports an aborted generation.
+// It also fails if a generation has no choice.
 func (t *tokenCounter) checkFinished() error {
+	if !t.hasChoice && t.request.path != protocol.EndpointPaths[protocol.EndpointEmbeddings] {
+		return errors.New("the server ended its response without a choice")
+	}
 	if t.unfinishedCount > 0 {
 		return fmt.Errorf("the server ended %d choices without a finish_reason", t.unfinishedCount)
 	}
@@ -142,6 +148,7 @@ func (t *tokenCounter) addDocument(d *document) (summary documentSummary, err er
 			estimate = 1 // Ollama sends an event for each token, and a token such as ";\n//" has two words.
 		}
 		summary.choiceCount++
+		t.hasChoice = true
 		t.latestIndex = index
 		sequence := t.sequences.getValue(index)
 		if !sequence.isStarted {
