@@ -41,7 +41,9 @@ type profile struct {
 	// isLlamaCpp says that responses have llama.cpp's timings. That server reports the usage of only one
 	// choice, and continues a closed unary request while others stream. See prepareLlamaCppStream.
 	isLlamaCpp bool
-	progress   progressSource
+	// hasLlamaCppProperties says that the server has llama.cpp's /props, as it does even without /slots.
+	hasLlamaCppProperties bool
+	progress              progressSource
 	// addsBOSToken is the result of checkBOSToken, and false on any server but llama.cpp.
 	addsBOSToken bool
 	// samplingDefaults is the JSON object of llama.cpp's values for the fields that a request omits, or "".
@@ -60,7 +62,9 @@ func (p *profile) getLimitField(endpoint protocol.Endpoint) string {
 }
 
 // usesLlamaCppServer is isLlamaCpp, and also true with an embedding model, whose responses have no timings.
-func (p *profile) usesLlamaCppServer() bool { return p.isLlamaCpp || p.progress == progressSlots }
+func (p *profile) usesLlamaCppServer() bool {
+	return p.isLlamaCpp || p.hasLlamaCppProperties || p.progress == progressSlots
+}
 
 // isKnownToCancelPrompts is true of llama.cpp, vLLM and SGLang, which stop a closed prompt between two batches.
 func (p *profile) isKnownToCancelPrompts() bool {
@@ -168,6 +172,9 @@ func (b *Backend) learnProfile(ctx context.Context) (*profile, error) {
 		}
 	}
 	b.learnProgressSource(ctx, p)
+	if p.progress == progressNone {
+		p.hasLlamaCppProperties = b.fetchGenerationSettings(ctx).Get("params").IsObject()
+	}
 	if p.usesLlamaCppServer() {
 		p.addsBOSToken = b.checkBOSToken(ctx)
 		p.samplingDefaults = b.fetchGenerationSettings(ctx).Get("params").Raw
