@@ -171,6 +171,11 @@ func (b *Backend) learnProfile(ctx context.Context) (*profile, error) {
 			return nil, err
 		}
 	}
+	if p.isLlamaCpp {
+		if err := b.checkSpeculation(ctx); err != nil {
+			return nil, err
+		}
+	}
 	b.learnProgressSource(ctx, p)
 	if p.progress == progressNone {
 		p.hasLlamaCppProperties = b.fetchGenerationSettings(ctx).Get("params").IsObject()
