@@ -31,6 +31,8 @@ type rewrittenRequest struct {
 	ignoresClose bool
 	// mayWithholdText says that the stream of a unary text completion may lack the start of a stop string.
 	mayWithholdText bool
+	// draftLogprobFields is the result of getDraftLogprobFields for a unary job that llama.cpp runs as a stream.
+	draftLogprobFields string
 	// The fields below name the parts of a stream that the agent asked for and the tenant did not.
 	hidesUsage, hidesEventUsage, hidesEventTimings, hidesPromptProgress, hidesLogprobs bool
 }
@@ -95,6 +97,7 @@ func (b *Backend) rewriteRequest(p *profile, c *call, body []byte) (request rewr
 			return request, errors.New("stream_options must be a JSON object")
 		}
 		if p.isLlamaCpp && !job.Stream {
+			request.draftLogprobFields = fields.getDraftLogprobFields()
 			request.requestWithheldText(&fields, job.Endpoint)
 		}
 		request.addStreamFields(&fields, options)

@@ -267,10 +267,13 @@ func (r *relay) handleEvent(data []byte) error {
 		return nil
 	}
 	r.emitEvent(scratch.edited, summary.hasContent)
-	if r.assembler != nil {
-		return r.assembler.err
+	if r.assembler == nil {
+		return nil
 	}
-	return nil
+	if summary.hasContent && r.request.draftLogprobFields != "" && r.assembler.err == nil {
+		r.addDraftLogprobs(d)
+	}
+	return r.assembler.err
 }
 
 func (r *relay) emitEvent(event []byte, hasContent bool) {
