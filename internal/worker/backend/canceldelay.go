@@ -23,14 +23,31 @@ const (
 	cancelDelayMargin = 10 * time.Millisecond
 )
 
-// updateCancelDelay measures the cancel delay if the worker has no job, and declares it to the guards.
-// The caller has reserved one slot. After a failed measurement the declared delay remains.
+// updateCancelDelay measures the cancel delay and the PrefillTokenTime if the worker has no job, and declares them to
+// the guards. The caller has reserved one slot. After a failed measurement the declared delay remains.
 func (b *Backend) updateCancelDelay(ctx context.Context, p *profile) {
 	var isIdle bool
 	b.driver.Update(func(protocol.Time, *core.Host) { isIdle = b.worker.GetUsedSlots() == 1 })
-	if !b.config.MeasureCancelDelay || !isIdle || p.endpoint == protocol.EndpointEmbeddings {
+	if !isIdle {
 		return
 	}
+	isMeasured := b.config.MeasureCancelDelay && p.endpoint != protocol.EndpointEmbeddings && b.declareCancelDelay(ctx, p)
+	var delay, prefillTokenTime time.Duration
+	b.driver.Update(func(protocol.Time, *core.Host) { delay = b.worker.CancelDelay })
+	switch {
+	case isMeasured && delay >= 0 && !p.isKnownToCancelPrompts():
+		prefillTokenTime = b.measureUncancellablePrefill(ctx, p, delay)
+	case p.progress == progressOllama, p.usesLlamaCppServer() && delay < 0:
+		// A prompt is known to delay all slots until its end, so no request is closed to find that out.
+		prefillTokenTime = getPrefillTokenTime(b.measurePrefill(ctx, p))
+	case !isMeasured:
+		return
+	}
+	b.driver.Update(func(_ protocol.Time, host *core.Host) { host.SetPrefillTokenTime(b.worker, prefillTokenTime) })
+}
+
+// declareCancelDelay reports whether it could measure the delay.
+func (b *Backend) declareCancelDelay(ctx context.Context, p *profile) bool {
 	var halfCloseTimeout time.Duration
 	if b.checkHalfClose(ctx, p) {
 		halfCloseTimeout = b.config.StallTimeout
@@ -39,20 +56,16 @@ func (b *Backend) updateCancelDelay(ctx context.Context, p *profile) {
 	delay, err := m.measureCancelDelay(ctx)
 	if err != nil {
 		b.logger.Warn("cannot measure the cancel delay: set --cancel-delay", "error", err)
-		return
+		return false
 	}
 	// The server may still run the closed requests.
 	sleep(ctx, delay)
-	var prefillTokenTime time.Duration
-	if delay != cancelNever && !p.isKnownToCancelPrompts() {
-		prefillTokenTime = b.measureUncancellablePrefill(ctx, p, delay)
-	}
 	b.driver.Update(func(_ protocol.Time, host *core.Host) {
 		b.stopsOnHalfClose = halfCloseTimeout > 0
 		b.worker.MeasuredTokenTime = m.measuredTokenTime
 		host.SetCancelDelay(b.worker, delay)
-		host.SetPrefillTokenTime(b.worker, prefillTokenTime)
 	})
+	return true
 }
 
 // measurement is the state that outlasts a load.

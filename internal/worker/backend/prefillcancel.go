@@ -45,6 +45,14 @@ func (b *Backend) measureUncancellablePrefill(
 	if !hasWaited && !isOverloadStatus(getProbeStatus(err)) {
 		return 0
 	}
+	return getPrefillTokenTime(wordCount, prefillTime)
+}
+
+// getPrefillTokenTime takes the results of measurePrefill. It returns 0 if prefillTime cannot be told from jitter.
+func getPrefillTokenTime(wordCount int, prefillTime time.Duration) time.Duration {
+	if prefillTime < minPrefillTime {
+		return 0
+	}
 	return max(prefillTime/time.Duration(wordCount), time.Microsecond).Round(time.Microsecond)
 }
 
