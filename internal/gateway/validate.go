@@ -74,6 +74,8 @@ type bodySummary struct {
 	model  string
 	stream bool
 	size   protocol.RequestSize
+	// maxInputTokens is protocol.Attempt.MaxInputTokens.
+	maxInputTokens uint32
 }
 
 // bodyFields has the interpreted fields of a body.
@@ -130,7 +132,33 @@ func summarizeBody(body []byte, endpoint protocol.Endpoint) (summary bodySummary
 	}
 	summary.size, failure = fields.measureSize(endpoint)
 	summary.size.BodyBytes = uint32(len(body))
+	if endpoint == protocol.EndpointEmbeddings && failure == nil {
+		summary.maxInputTokens = countMaxInputTokens(prompt)
+	}
 	return summary, failure
+}
+
+// countMaxInputTokens takes the JSON of one input or of a list of them. A list with a token ID is one input.
+func countMaxInputTokens(input string) uint32 {
+	cursor := jsonCursor{text: input}
+	countNextValue := func() int {
+		cursor.multibyteTokens = 0
+		tokenCount := cursor.countTokens(contentText)
+		return tokenCount + cursor.multibyteTokens
+	}
+	if cursor.peek() != '[' {
+		return uint32(max(countNextValue(), 1))
+	}
+	maxCount, totalCount, hasTokenID := 1, 0, false
+	for cursor.enter(); cursor.nextItem(); {
+		hasTokenID = hasTokenID || strings.IndexByte(`"[{`, cursor.peek()) < 0
+		tokenCount := countNextValue()
+		maxCount, totalCount = max(maxCount, tokenCount), totalCount+tokenCount
+	}
+	if hasTokenID {
+		maxCount = max(maxCount, totalCount)
+	}
+	return uint32(maxCount)
 }
 
 func isNull(value string) bool { return value == "" || value == "null" }

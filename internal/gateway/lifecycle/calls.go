@@ -199,20 +199,21 @@ func (w *WorkerClient) sendDispatch(request *Request, body []byte) {
 		call.link.acks.add(request.newContentAck(request.HasDeliveredContent), 0)
 	}
 	w.dispatch = protocol.Dispatch{
-		Handle:     call.handle,
-		Worker:     call.incarnation,
-		Shard:      request.Shard,
-		Ticket:     request.Status.Decision,
-		Tenant:     request.Attempt.Tenant,
-		Assignment: request.Status.Assignment,
-		Endpoint:   request.Endpoint,
-		Stream:     request.Attempt.Stream,
-		IsKeyless:  request.Attempt.GeneratedID && !request.Async,
-		IsAwaited:  !request.Async && !request.abandoned,
-		Size:       request.Attempt.Size,
-		Trace:      request.Trace,
-		Body:       body,
-		Acks:       call.link.acks.take(),
+		Handle:         call.handle,
+		Worker:         call.incarnation,
+		Shard:          request.Shard,
+		Ticket:         request.Status.Decision,
+		Tenant:         request.Attempt.Tenant,
+		Assignment:     request.Status.Assignment,
+		Endpoint:       request.Endpoint,
+		Stream:         request.Attempt.Stream,
+		IsKeyless:      request.Attempt.GeneratedID && !request.Async,
+		IsAwaited:      !request.Async && !request.abandoned,
+		Size:           request.Attempt.Size,
+		MaxInputTokens: request.Attempt.MaxInputTokens,
+		Trace:          request.Trace,
+		Body:           body,
+		Acks:           call.link.acks.take(),
 	}
 	call.isWorkerReporting = request.needsWorkerReport()
 	w.dispatch.ReportsOutcome = call.isWorkerReporting

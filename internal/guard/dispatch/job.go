@@ -16,6 +16,8 @@ type Job struct {
 	Conforming bool
 	Arrival    protocol.Time
 	Proposal   protocol.Proposal
+	// MaxInputTokens is that of the protocol.Attempt, or 0 for a job of a former leader.
+	MaxInputTokens uint32
 
 	flow     *flow
 	subset   *subset // nil if the job may use any worker

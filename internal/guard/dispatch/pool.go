@@ -362,7 +362,9 @@ func (p *pool) estimateJob(now protocol.Time, job *Job) {
 	job.bound = 0
 	job.length = lengthMedium
 	maxTokens := job.getTokensPerSlot(job.Features.Size.MaxTokens)
-	if maxTokens != 0 && p.cost.isTrained() {
+	// An embedding has no output, so its input bounds the time for which it borrows a slot.
+	isLentEmbedding := job.MaxInputTokens != 0 && job.Class != protocol.Assured
+	if (maxTokens != 0 || isLentEmbedding) && p.cost.isTrained() {
 		job.bound = p.cost.predict(job.Features.Size.PromptTokens, maxTokens)
 		job.expected = job.bound * job.flow.outputFraction
 		if job.bound*p.cost.tailFactor <= p.shortSeconds {

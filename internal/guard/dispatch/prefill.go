@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -21,10 +22,10 @@ func (p *pool) updatePromptLimit() {
 	}
 }
 
-// classifyPrompt makes a best-effort job with a longer prompt exclusive.
+// classifyPrompt makes a best-effort job with a longer prompt exclusive. A worker embeds one input at a time.
 func (p *pool) classifyPrompt(job *Job) {
 	job.isExclusive = p.maxSharedPromptTokens != 0 && job.Class != protocol.Assured &&
-		job.Features.Size.GetPrefillTokens() > p.maxSharedPromptTokens
+		cmp.Or(job.MaxInputTokens, job.Features.Size.GetPrefillTokens()) > p.maxSharedPromptTokens
 	if job.isExclusive {
 		job.slotCount = int32(p.maxWorkerSlots)
 		job.length = lengthLong

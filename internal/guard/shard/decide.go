@@ -207,6 +207,7 @@ func (d *decider) submitJob(
 	job = d.scheduler.allocateJob()
 	job.Gateway = from.reply.Gateway
 	job.Features = newFeatures(attempt.Tenant, attempt.Model, attempt.Size, attempt.Stream, contract)
+	job.MaxInputTokens = attempt.MaxInputTokens
 	job.Class = decision.Class
 	job.Conforming = decision.Conforming
 	job.Arrival = attempt.Arrival

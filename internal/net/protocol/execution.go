@@ -155,8 +155,10 @@ type Dispatch struct {
 	// IsAwaited says that the client waits on its connection for the output.
 	IsAwaited bool
 	Size      RequestSize
-	Trace     TraceContext
-	Body      []byte
+	// MaxInputTokens is that of the Attempt.
+	MaxInputTokens uint32
+	Trace          TraceContext
+	Body           []byte
 	// Acks are about earlier requests. They are here to save a message.
 	Acks []Ack
 }
@@ -171,8 +173,14 @@ func (d *Dispatch) Code(c *codec.Coder) {
 	d.Assignment.Code(c)
 	codec.Uint(c, &d.Endpoint)
 	hasTrace := d.Trace.Parent != ""
-	codec.Flags(c, &d.Stream, &hasTrace, &d.ReportsOutcome, &d.IsKeyless, &d.IsGatewaySlow, &d.IsAwaited)
+	hasInputs := d.MaxInputTokens != 0
+	codec.Flags(c, &d.Stream, &hasTrace, &d.ReportsOutcome, &d.IsKeyless, &d.IsGatewaySlow, &d.IsAwaited, &hasInputs)
 	d.Size.Code(c)
+	if hasInputs {
+		codec.Uint(c, &d.MaxInputTokens)
+	} else if c.IsDecoding() {
+		d.MaxInputTokens = 0
+	}
 	if hasTrace {
 		codec.String(c, &d.Trace.Parent)
 		codec.String(c, &d.Trace.State)

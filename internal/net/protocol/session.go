@@ -108,7 +108,10 @@ type Attempt struct {
 	BodyHash  uint64 // of the endpoint and the body
 	Arrival   Time
 	Size      RequestSize
-	Stream    bool
+	// MaxInputTokens is RequestSize.GetPrefillTokens of the longest input of an embeddings request, and at least 1.
+	// It is 0 for any other request. The log does not keep it.
+	MaxInputTokens uint32
+	Stream         bool
 	// GeneratedID marks a request ID that the gateway drew, which no client knows yet.
 	GeneratedID bool
 	// Resent marks an attempt that an earlier session may have delivered.
@@ -128,7 +131,13 @@ func (a *Attempt) Code(c *codec.Coder) {
 	codec.Fixed64(c, &a.Arrival)
 	a.Size.Code(c)
 	hasRedirect := !a.Redirect.IsZero()
-	codec.Flags(c, &a.Stream, &a.GeneratedID, &a.Resent, &hasRedirect)
+	hasInputs := a.MaxInputTokens != 0
+	codec.Flags(c, &a.Stream, &a.GeneratedID, &a.Resent, &hasRedirect, &hasInputs)
+	if hasInputs {
+		codec.Uint(c, &a.MaxInputTokens)
+	} else if c.IsDecoding() {
+		a.MaxInputTokens = 0
+	}
 	if hasRedirect {
 		a.Redirect.Code(c)
 	} else if c.IsDecoding() {

@@ -17,7 +17,7 @@ func (b *Backend) Cancel(now protocol.Time, job *core.Job) {
 	c := job.Execution.(*call)
 	c.isCancelled = true
 	request := c.getRequest()
-	mayFinishPrompt := b.worker.PrefillTokenTime != 0 && c.contentEventCount == 0 && c.isRewritten.Load()
+	mayFinishPrompt := b.getClosedPromptTokenTime() != 0 && c.contentEventCount == 0 && c.isRewritten.Load()
 	switch {
 	case c.isParsing:
 		b.requests.Go(func() { b.endCall(c, core.Completion{Failed: true}) })
@@ -83,14 +83,23 @@ func (b *Backend) getReleaseTime(c *call) protocol.Time {
 	stoppedAt := c.closedAt
 	if c.contentEventCount == 0 && !c.isPromptTooLong {
 		// Nothing shows the end of this prompt. Probes cover the reasoning that a chat template may drop.
-		minPromptTime := b.worker.PrefillTokenTime * time.Duration(c.job.Size.GetMinPromptTokens())
+		minPromptTime := b.getClosedPromptTokenTime() * time.Duration(c.job.Size.GetMinPromptTokens())
 		stoppedAt = max(stoppedAt, c.start.Add(min(minPromptTime, b.estimateUncancellableTime(c))))
 	}
 	return stoppedAt.Add(b.worker.CancelDelay)
 }
 
+// getClosedPromptTokenTime returns 0 if a close stops a prompt. On llama.cpp, PrefillTokenTime is that of the requests
+// that Cancel leaves open.
+func (b *Backend) getClosedPromptTokenTime() time.Duration {
+	if b.profile.Load().isLlamaCpp {
+		return 0
+	}
+	return b.worker.PrefillTokenTime
+}
+
 func (b *Backend) estimateUncancellableTime(c *call) time.Duration {
-	return min(b.worker.PrefillTokenTime*time.Duration(b.countPromptTokens(c)), b.getMaxBatchTime())
+	return min(b.getClosedPromptTokenTime()*time.Duration(b.countPromptTokens(c)), b.getMaxBatchTime())
 }
 
 // mayStillReadPrompt reports whether a closed call's long prompt may outlast its estimate, which is linear in its size.

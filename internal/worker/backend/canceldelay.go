@@ -40,6 +40,11 @@ func (b *Backend) updateCancelDelay(ctx context.Context, p *profile) {
 	case p.progress == progressOllama, p.usesLlamaCppServer() && delay < 0:
 		// A prompt is known to delay all slots until its end, so no request is closed to find that out.
 		prefillTokenTime = getPrefillTokenTime(b.measurePrefill(ctx, p))
+	case p.usesLlamaCppServer():
+		// It reads a cancelled input to its end. Without --embeddings it refuses the first one, which gives 0.
+		embeddingProfile := *p
+		embeddingProfile.endpoint = protocol.EndpointEmbeddings
+		prefillTokenTime = getPrefillTokenTime(b.measurePrefill(ctx, &embeddingProfile))
 	case !isMeasured:
 		return
 	}

@@ -49,6 +49,7 @@ type Job struct {
 	reportsOutcome bool
 	isKeyless      bool
 	isAwaited      bool // see isAwaitedAssured
+	maxInputTokens uint32
 	previous, next *Job // in the worker's list for this phase and priority
 	timer          timerheap.Timer[Job]
 	arrival, start protocol.Time
@@ -134,6 +135,7 @@ func (h *Host) newJob(now protocol.Time, worker *Worker, dispatch *protocol.Disp
 	job.isKeyless = dispatch.IsKeyless
 	job.isAwaited = isAwaitedAssured(dispatch)
 	job.Size = dispatch.Size
+	job.maxInputTokens = dispatch.MaxInputTokens
 	job.SlotCount = worker.getSlotCount(dispatch)
 	job.Trace = dispatch.Trace
 	job.arrival, job.timer.Owner = now, job

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -29,7 +30,7 @@ func (w *Worker) getLentPromptTime(job *Job) time.Duration {
 	if job.Assignment.Priority != protocol.PriorityBestEffort {
 		return 0
 	}
-	return w.PrefillTokenTime * time.Duration(job.Size.GetPrefillTokens())
+	return w.PrefillTokenTime * time.Duration(cmp.Or(job.maxInputTokens, job.Size.GetPrefillTokens()))
 }
 
 // getRemainingPromptTime returns the rest of the best-effort prompt that is being read, or 0.
