@@ -143,7 +143,7 @@ func TestShutdownFinishesOpenJobs(t *testing.T) {
 		if request.Method == http.MethodPost && request.Header.Get("Floorguard-Probe") == "" {
 			<-release
 		}
-		_, _ = writer.Write([]byte(`{}`))
+		_, _ = writer.Write([]byte(`{"choices":[{"finish_reason":"stop"}]}`))
 	}))
 	t.Cleanup(server.Close)
 	process := guards.startWorker(func(config *Config) { config.Backend.URL = server.URL })

@@ -58,3 +58,31 @@ func TestMultibyteTextCountsTowardThePromptLimit(t *testing.T) {
 		assert.Equal(t, isAdmitted, newPrefillScheduler(3).Submit(testEpoch, job).Admitted, multibyteTokens)
 	}
 }
+
+func TestPromptLimitAppliesToEachEmbeddingInput(t *testing.T) {
+	for inputTokens, isAdmitted := range map[uint32]bool{75: true, 76: false} {
+		job := newJob(bestEffortTenant, testEpoch)
+		job.Features.Size.PromptTokens, job.Features.Size.MaxTokens, job.MaxInputTokens = 1000, 0, inputTokens
+		assert.Equal(t, isAdmitted, newPrefillScheduler(3).Submit(testEpoch, job).Admitted, inputTokens)
+	}
+}
+
+func TestBestEffortEmbeddingIsShortByItsInput(t *testing.T) {
+	s := newTestScheduler(1)
+	first := newJob(bestEffortTenant, testEpoch)
+	s.Submit(testEpoch, first)
+	p := first.flow.pool
+	for range 4 * trainedSampleCount {
+		p.cost.train(8, 0, 0.005/p.cost.predict(8, 0))
+	}
+	for _, test := range []struct {
+		promptTokens, inputTokens uint32
+		isShort                   bool
+	}{{8, 8, true}, {8, 0, false}, {100_000, 8, false}} {
+		job := newJob(bestEffortTenant, testEpoch)
+		job.Features.Size.PromptTokens, job.Features.Size.MaxTokens = test.promptTokens, 0
+		job.MaxInputTokens, job.flow = test.inputTokens, first.flow
+		p.estimateJob(testEpoch, job)
+		assert.Equal(t, test.isShort, job.length == lengthShort, test)
+	}
+}

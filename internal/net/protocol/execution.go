@@ -47,6 +47,7 @@ type Assignment struct {
 	// IsExclusive gives the job all the worker's slots, because its prompt would delay any other job.
 	IsExclusive bool
 	// MaxPromptDelay, unless 0, is how long best-effort prompts may delay this conforming job in all.
+	// In a best-effort embeddings job, it bounds the summed time of one input of each such job that runs.
 	// It is for a worker with a PrefillTokenTime.
 	MaxPromptDelay time.Duration
 	OutputLimit    OutputLimit

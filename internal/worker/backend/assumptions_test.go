@@ -91,7 +91,7 @@ func TestConnectionOfAStreamIsNotReused(t *testing.T) {
 		if _, isReused := streamedAddresses.LoadOrStore(request.RemoteAddr, true); isReused {
 			panic(http.ErrAbortHandler)
 		}
-		writeFlushed(writer, "data: {}\n\ndata: [DONE]\n\n")
+		writeFlushed(writer, stopEvent+doneEvent)
 	}, nil), 1, 0)
 	for range 5 {
 		result, _ := f.runChat(`{"stream":true}`)

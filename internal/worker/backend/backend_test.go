@@ -19,11 +19,12 @@ import (
 )
 
 const (
-	tokenEvent = `data: {"choices":[{"delta":{"content":"a"}}]}` + "\n\n"
-	usageEvent = `data: {"choices":[],"usage":{"prompt_tokens":7,"completion_tokens":9}}` + "\n\n"
-	stopEvent  = `data: {"choices":[{"finish_reason":"stop"}]}` + "\n\n"
-	doneEvent  = "data: [DONE]\n\n"
-	unaryBody  = `{"choices":[],"usage":{"prompt_tokens":7,"completion_tokens":9}}`
+	tokenEvent  = `data: {"choices":[{"delta":{"content":"a"}}]}` + "\n\n"
+	usageEvent  = `data: {"choices":[],"usage":{"prompt_tokens":7,"completion_tokens":9}}` + "\n\n"
+	stopEvent   = `data: {"choices":[{"finish_reason":"stop"}]}` + "\n\n"
+	stopChoices = `"choices":[{"finish_reason":"stop"}]`
+	doneEvent   = "data: [DONE]\n\n"
+	unaryBody   = `{` + stopChoices + `,"usage":{"prompt_tokens":7,"completion_tokens":9}}`
 )
 
 func readBody(request *http.Request) string {
@@ -38,7 +39,8 @@ func writeFlushed(writer http.ResponseWriter, text string) {
 
 func TestRequestIsRewritten(t *testing.T) {
 	config := startMock(t, func(writer http.ResponseWriter, request *http.Request) {
-		writeFlushed(writer, `{"usage":{"prompt_tokens":7,"completion_tokens":9},"path":"`+request.URL.Path+`","worker":"`+
+		writeFlushed(writer, `{`+stopChoices+`,"usage":{"prompt_tokens":7,"completion_tokens":9},"path":"`+
+			request.URL.Path+`","worker":"`+
 			request.Header.Get(
 				"Floorguard-Worker",
 			)+`","key":"`+request.Header.Get("Authorization")+`","body":`+readBody(request)+`}`)

@@ -87,3 +87,34 @@ func TestBatchStaysWithinTheSlotsOfAnyServer(t *testing.T) {
 		require.LessOrEqual(t, inputCount.Load(), int64(2), "inputs in one request")
 	})
 }
+
+func TestEmbeddingModelOfLlamaCppIsRecognizedWithoutSlots(t *testing.T) {
+	var partCount atomic.Int64
+	f := startFixture(t, startMock(t, func(writer http.ResponseWriter, _ *http.Request) {
+		partCount.Add(1)
+		writeFlushed(writer, `{"data":[{"index":0}]}`)
+	}, map[string]http.HandlerFunc{"/props": func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Query().Get("model") == "m" { // A router has no settings of its own.
+			serveLlamaCppProperties(writer, request)
+		}
+	}}), 2, 0)
+	f.waitForResult(f.submitRequest(protocol.EndpointEmbeddings, batchRequest))
+	require.EqualValues(t, 5, partCount.Load())
+}
+
+func serveLlamaCppProperties(writer http.ResponseWriter, _ *http.Request) {
+	writeFlushed(writer, `{"default_generation_settings":{"params":{}}}`)
+}
+
+func TestLlamaServerReusesNoOtherTenantsEmbeddingInput(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "reliably only on idle cores", func(t *testing.T) {
+		config, _ := startLlamaServer(t, "--embeddings", "--pooling", "last")
+		f := startFixture(t, config, 2, time.Second)
+		body := `{"input":"` + strings.Repeat("word ", 1000) + `"}`
+		first, _ := f.waitForResult(f.submitRequest(protocol.EndpointEmbeddings, body))
+		f.tenant++
+		second, _ := f.waitForResult(f.submitRequest(protocol.EndpointEmbeddings, body))
+		require.True(t, first.Outcome.Billed && second.Outcome.Billed)
+		require.Greater(t, second.Outcome.Execution, first.Outcome.Execution/4, "the latency reveals the input")
+	})
+}

@@ -171,7 +171,7 @@ func TestResponseOfUnknownLengthIsNotMovedOnTheEventLoop(t *testing.T) {
 	request := &rewrittenRequest{profile: new(profile)}
 	r := &relay{backend: &Backend{maxOutputBytes: 1 << 30}, request: request, counter: newTokenCounter(request)}
 	require.NoError(t, r.HandleHead(httpclient.Head{Status: http.StatusOK, ContentLength: -1}))
-	expected := `{"data":"` + strings.Repeat("0123456789abcde", partBytes*partCount/15) + `"}`
+	expected := `{` + stopChoices + `,"data":"` + strings.Repeat("0123456789abcde", partBytes*partCount/15) + `"}`
 	for rest := []byte(expected); len(rest) > 0; rest = rest[min(partBytes, len(rest)):] {
 		require.NoError(t, r.HandleBody(rest[:min(partBytes, len(rest))]))
 		require.LessOrEqual(t, cap(r.body), 1<<20, "a larger buffer has been copied in one step")
@@ -223,4 +223,21 @@ func TestClientErrorEventKeepsTheTokenCounts(t *testing.T) {
 	completion := r.buildCompletion(r.handleEvent([]byte(`{"error":{"code":499}}`)))
 	require.EqualValues(t, 499, completion.BackendStatus)
 	require.Equal(t, core.Tokens{Completion: 3, IsEstimated: true}, completion.Tokens)
+}
+
+func TestResponseWithoutAChoiceIsNotBilled(t *testing.T) {
+	for _, response := range []string{`{}`, `{"choices":[]}`, `{"choices":[],"usage":{"prompt_tokens":7}}`} {
+		f := startFixture(t, startMock(t, func(writer http.ResponseWriter, request *http.Request) {
+			if strings.Contains(readBody(request), `"stream":true`) {
+				writeFlushed(writer, "data: "+response+"\n\n"+doneEvent)
+			} else {
+				writeFlushed(writer, response)
+			}
+		}, nil), 1, 0)
+		for _, body := range []string{`{}`, `{"stream":true}`} {
+			result, _ := f.runChat(body)
+			require.Equal(t, protocol.CodeWorkerError, result.Outcome.Cause, "%s: %s", body, response)
+			require.False(t, result.Outcome.Billed)
+		}
+	}
 }

@@ -160,3 +160,40 @@ func TestEarlierReasoningHoldsAClosedSlotOnlyWhileTheServerReadsIt(t *testing.T)
 	require.Less(t, cancelUnaryChat(t, size, 0), 4*time.Second, "the template drops the reasoning")
 	require.GreaterOrEqual(t, cancelUnaryChat(t, size, time.Second), time.Second, "the template keeps the reasoning")
 }
+
+func TestPrefillTokenTimeIsKnownWithoutAMeasuredCancelDelay(t *testing.T) {
+	const byteTime = 500 * time.Microsecond
+	for name, test := range map[string]struct {
+		isOllama, isEmbeddingModel bool
+		// cancelDelay is --cancel-delay, unless 0.
+		cancelDelay time.Duration
+	}{
+		"Ollama, never":         {isOllama: true, cancelDelay: cancelNever},
+		"Ollama, timer":         {isOllama: true, cancelDelay: time.Millisecond},
+		"Ollama, short answers": {isOllama: true},
+		"Ollama, embeddings":    {isOllama: true, isEmbeddingModel: true},
+		"llama.cpp, never":      {cancelDelay: cancelNever},
+		"llama.cpp, embeddings": {isEmbeddingModel: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			routes := map[string]http.HandlerFunc{"/props": serveLlamaCppProperties}
+			if test.isOllama {
+				routes = map[string]http.HandlerFunc{"/api/ps": new(engine).serveProgress}
+			}
+			routes[probeRoute] = func(writer http.ResponseWriter, request *http.Request) {
+				body := gjson.Parse(readBody(request))
+				if body.Get("input").Exists() != test.isEmbeddingModel {
+					writer.WriteHeader(http.StatusBadRequest)
+					return
+				}
+				time.Sleep(time.Duration(len(body.Get("input").Str+body.Get("messages.0.content").Str)) * byteTime)
+				writeFlushed(writer, "{}")
+			}
+			config := startMock(t, nil, routes)
+			config.MeasureCancelDelay = test.cancelDelay == 0
+			f := startFixture(t, config, 2, test.cancelDelay)
+			require.Positive(t, f.backend.worker.PrefillTokenTime)
+		})
+	}
+}

@@ -17,7 +17,7 @@ import (
 )
 
 func echoRequest(writer http.ResponseWriter, request *http.Request) {
-	writeFlushed(writer, `{"body":`+readBody(request)+`}`)
+	writeFlushed(writer, `{`+stopChoices+`,"body":`+readBody(request)+`}`)
 }
 
 func TestRefusedFieldsAreLearnedAgainAfterARestart(t *testing.T) {
@@ -38,7 +38,8 @@ func TestRefusedFieldsAreLearnedAgainAfterARestart(t *testing.T) {
 		},
 	}), 1, 0)
 	result, _ := f.runChat(`{"priority":-1,"max_completion_tokens":3}`)
-	require.JSONEq(t, `{"body":{"cache_salt":"tenant-0","max_tokens":3}}`, string(result.Body))
+	require.JSONEq(t, `{"cache_salt":"tenant-0","max_tokens":3}`,
+		gjson.GetBytes(result.Body, "body").Raw)
 
 	isDown.Store(true)
 	f.waitForHealth(protocol.WorkerUnhealthy)
@@ -46,7 +47,8 @@ func TestRefusedFieldsAreLearnedAgainAfterARestart(t *testing.T) {
 	isDown.Store(false)
 	f.waitForHealth(protocol.WorkerHealthy)
 	result, _ = f.runChat(`{"priority":-1,"max_tokens":3}`)
-	require.JSONEq(t, `{"body":{"cache_salt":"tenant-0","priority":0,"max_completion_tokens":3}}`, string(result.Body))
+	require.JSONEq(t, `{"cache_salt":"tenant-0","priority":0,"max_completion_tokens":3}`,
+		gjson.GetBytes(result.Body, "body").Raw)
 }
 
 func TestProbeUsesAnEndpointThatTheServerHas(t *testing.T) {
@@ -344,5 +346,6 @@ func TestServerThatRefusesPriorityWithA503IsLearned(t *testing.T) {
 		},
 	}), 1, 0)
 	result, _ := f.runChat(`{"priority":-1}`)
-	require.JSONEq(t, `{"body":{"cache_salt":"tenant-0"}}`, string(result.Body))
+	require.JSONEq(t, `{"cache_salt":"tenant-0"}`,
+		gjson.GetBytes(result.Body, "body").Raw)
 }

@@ -11,8 +11,8 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
-// sharedSpeculationTypes are llama.cpp's values of --spec-type that draft tokens from the texts of earlier requests.
-var sharedSpeculationTypes = buildSet("ngram-mod ngram-cache")
+// sharedSpeculationTypes are llama.cpp's values of --spec-type whose drafts depend on the texts of earlier requests.
+var sharedSpeculationTypes = buildSet("ngram-mod ngram-cache ngram-map-k ngram-map-k4v")
 
 // checkSpeculation fails if llama.cpp uses one of sharedSpeculationTypes. No request field turns that off, and a
 // response's timings, logprobs and latency would show another tenant's text. /props always reports the type "none".

@@ -53,7 +53,19 @@ func (w *Worker) mayReadPrompt(now protocol.Time, job *Job) bool {
 			return false
 		}
 	}
-	return w.getRemainingPromptTime(now) == 0
+	return w.getRemainingPromptTime(now) == 0 && !w.exceedsInputTime(job)
+}
+
+// exceedsInputTime applies the MaxPromptDelay of a best-effort job. A batch of embeddings reads inputs until its end.
+func (w *Worker) exceedsInputTime(job *Job) bool {
+	limit := job.Assignment.MaxPromptDelay
+	var inputTime time.Duration
+	for other := w.running[protocol.PriorityBestEffort].first; other != nil && limit != 0; other = other.next {
+		if other.maxInputTokens != 0 {
+			inputTime += w.getLentPromptTime(other)
+		}
+	}
+	return inputTime != 0 && inputTime+w.getLentPromptTime(job) > limit
 }
 
 // recordPromptDelays is called as job starts.

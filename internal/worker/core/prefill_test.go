@@ -47,3 +47,27 @@ func TestEarlierReasoningDoesNotPreventPromptPreemption(t *testing.T) {
 		assert.Equal(t, isPreempted, len(f.cancelled) == 1, "EarlierReasoningTokens %d", reasoningTokens)
 	}
 }
+
+func TestEmbeddingBatchDelaysAConformingJobOnlyByItsLongestInput(t *testing.T) {
+	f := newFixture(core.NewDefaultLimits(), 8, 0)
+	f.host.SetPrefillTokenTime(f.worker, time.Millisecond)
+	f.sendDispatch(1, func(d *protocol.Dispatch) { d.Assignment.MaxPromptDelay = 250 * time.Millisecond })
+	f.sendDispatch(2, withPriority(protocol.PriorityBestEffort), func(d *protocol.Dispatch) {
+		d.Size.PromptTokens, d.MaxInputTokens = 8000, 80
+	})
+	assert.Equal(t, []uint64{1, 2}, f.started)
+}
+
+func TestConcurrentEmbeddingBatchesShareThePromptLimit(t *testing.T) {
+	f := newFixture(core.NewDefaultLimits(), 8, 0)
+	f.host.SetPrefillTokenTime(f.worker, time.Millisecond)
+	for id := range uint64(3) {
+		f.sendDispatch(1+id, withPriority(protocol.PriorityBestEffort), func(d *protocol.Dispatch) {
+			d.Size.PromptTokens, d.MaxInputTokens, d.Assignment.MaxPromptDelay = 8000, 100, 250*time.Millisecond
+		})
+		f.advanceTime(100 * time.Millisecond)
+	}
+	assert.Equal(t, []uint64{1, 2}, f.started)
+	f.completeJob(1)
+	assert.Equal(t, []uint64{1, 2, 3}, f.started)
+}
