@@ -20,7 +20,7 @@ func (b *Backend) checkSpeculation(ctx context.Context) error {
 	probe := b.buildProbe(&profile{endpoint: protocol.EndpointCompletions}, 1, nil)
 	probe.path = "/completion"
 	body, err := b.sendProbe(ctx, probe)
-	if status := getProbeStatus(err); status == http.StatusNotFound || status == http.StatusForbidden {
+	if status := getProbeStatus(err); status != 0 && status < http.StatusInternalServerError && !isOverloadStatus(status) {
 		b.logger.Warn("cannot check llama.cpp's --spec-type, because a proxy refuses /completion", "error", err)
 		return nil
 	}
@@ -57,7 +57,7 @@ func (r *relay) addDraftLogprobs(d *document) {
 // getDraftLogprobFields returns the JSON members of llama.cpp's placeholder, or "" if the request has no logprobs.
 func (o jsonObject) getDraftLogprobFields() string {
 	switch {
-	case !o.hasValue("logprobs", "n_probs") || o.getField("logprobs") == "true" && o.getField("top_logprobs") == "0":
+	case !o.hasValue("logprobs", "n_probs"):
 		return ""
 	case o.hasValue("post_sampling_probs"):
 		return `"prob":1.0,"top_probs":[]`
