@@ -53,6 +53,7 @@ func TestBodySummary(t *testing.T) {
 			true,
 			protocol.RequestSize{BodyBytes: uint32(len(body)), PromptTokens: 101 / 6, MaxTokens: 1000,
 				Sequences: 2},
+			0,
 		},
 		summary,
 	)
