@@ -152,3 +152,13 @@ func TestLlamaCppGetsAWordListWithAShorthandClass(t *testing.T) {
 		`^`+slowTerm+`[a\-]$`, `^*\d$`, `^\d]$`,
 	))
 }
+
+func TestQuantifierAfterASkippedGroupRepeatsTheWholeLiteral(t *testing.T) {
+	checker := schemaChecker{isLlamaCpp: true}
+	for _, term := range []string{`a\.(?=x)?`, `a\.(?i)?`, `a"(?#)(?!x){0,1}`} {
+		assert.ErrorIs(t, checker.checkPattern(rewritePattern("^("+term+"){1000}b$")), errAmbiguousPattern, term)
+	}
+	for _, term := range []string{`a(?=x)\.?`, `ab(?=x)?`, `a[.](?=x)?`} {
+		assert.NoError(t, checker.checkPattern(rewritePattern("^("+term+"){1000}b$")), term)
+	}
+}

@@ -269,7 +269,11 @@ func scanPattern(pattern string, isLlamaCpp bool) error {
 	var emptyLoopError error
 	patternBytes, hasShorthandClass, hasOmittedTerm := len(pattern), false, false
 	groups := []patternGroup{newPatternGroup(patternTerm{})}
-	for previousToken := ""; len(pattern) > 0; {
+	// convertedToken is the latest token that is no skipped group.
+	for previousToken, convertedToken := "", ""; len(pattern) > 0; {
+		if !isSkippedGroup(previousToken) {
+			convertedToken = previousToken
+		}
 		group := &groups[len(groups)-1]
 		if term, length := scanGreedyWordList(pattern); length > 0 {
 			group.addTerm(term)
@@ -300,7 +304,7 @@ func scanPattern(pattern string, isLlamaCpp bool) error {
 		case '|':
 			*group = newPatternGroup(group.buildTerm())
 		case '*', '+', '?', '{':
-			if previousToken == `"` || strings.HasPrefix(previousToken, `\`) {
+			if convertedToken == `"` || strings.HasPrefix(convertedToken, `\`) {
 				// The converter joins such a character to the literal before it, and repeats the whole.
 				group.prefix, group.last = group.literalPrefix, group.literal
 			}
