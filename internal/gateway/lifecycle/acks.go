@@ -56,6 +56,7 @@ func (r *Request) newContentAck(isDelivered bool) protocol.Ack {
 	return protocol.Ack{
 		Shard:               r.Shard,
 		Ticket:              r.Status.Decision,
+		Tenant:              r.Attempt.Tenant,
 		HasDeliveredContent: isDelivered,
 		IsContentLost:       !isDelivered,
 		Recipient:           r.getRecipient(),
@@ -97,7 +98,8 @@ type DeferredAck struct {
 }
 
 func (r *Request) newFinalAck() DeferredAck {
-	ack := protocol.Ack{Shard: r.Shard, Ticket: r.Status.Decision, IsFetched: r.releasesOutput(), HasRead: r.hasRead}
+	ack := protocol.Ack{Shard: r.Shard, Ticket: r.Status.Decision, Tenant: r.Attempt.Tenant,
+		IsFetched: r.releasesOutput(), HasRead: r.hasRead}
 	ack.IsCommitted = !ack.IsFetched && r.Status.State == protocol.StateClosed && r.call.hasReportedCompletion()
 	if ack.HasRead {
 		ack.Recipient = r.getRecipient()

@@ -204,6 +204,7 @@ func (w *WorkerClient) sendDispatch(request *Request, body []byte) {
 		Shard:          request.Shard,
 		Ticket:         request.Status.Decision,
 		Tenant:         request.Attempt.Tenant,
+		Window:         request.Status.Window,
 		Assignment:     request.Status.Assignment,
 		Endpoint:       request.Endpoint,
 		Stream:         request.Attempt.Stream,

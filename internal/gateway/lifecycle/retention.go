@@ -35,7 +35,8 @@ func (w *WorkerClient) renewRetention(request *Request) {
 		return
 	}
 	link.usedAt = w.now
-	link.acks.add(protocol.Ack{Shard: request.Shard, Ticket: request.Status.Decision, HasRead: true}, 0)
+	link.acks.add(protocol.Ack{Shard: request.Shard, Ticket: request.Status.Decision, Tenant: request.Attempt.Tenant,
+		HasRead: true}, 0)
 	link.acks.isDue = true
 	if len(link.acks.acks) >= maxWaitingAcks {
 		w.links.flushAcks(link)

@@ -18,6 +18,6 @@ func TestRetentionIsRenewedWhileACompletionWaitsForItsCommit(t *testing.T) {
 	for range 2 {
 		h.acks = nil
 		h.runFor(11 * time.Second)
-		require.Contains(t, h.acks, protocol.Ack{Ticket: request.Status.Decision, HasRead: true})
+		require.Contains(t, h.acks, protocol.Ack{Ticket: request.Status.Decision, Tenant: assuredTenant, HasRead: true})
 	}
 }

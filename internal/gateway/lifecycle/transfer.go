@@ -105,6 +105,7 @@ func (w *WorkerClient) sendRead(request *Request) {
 		Shard:     request.Shard,
 		Ticket:    request.Status.Decision,
 		Tenant:    request.Attempt.Tenant,
+		Window:    request.Status.Window,
 		Offset:    offset,
 		IsFirst:   !request.hasRead,
 		Recipient: request.getRecipient(),

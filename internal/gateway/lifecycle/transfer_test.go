@@ -75,7 +75,8 @@ func TestTransferSurvivesStallsAndBrokenLinks(t *testing.T) {
 		require.True(t, request.HasOutput, "seed %d", seed)
 		require.Equal(t, output, h.stream, "seed %d", seed)
 		h.runFor(linkTickInterval + idleTickInterval)
-		expected := protocol.Ack{Ticket: 50, IsFetched: true, HasRead: true, Recipient: request.getRecipient()}
+		expected := protocol.Ack{Ticket: 50, Tenant: assuredTenant, IsFetched: true, HasRead: true,
+			Recipient: request.getRecipient()}
 		require.Equal(t, expected, h.acks[len(h.acks)-1], "seed %d", seed)
 	}
 }
@@ -94,6 +95,16 @@ func TestStalledClientIsSentNothingAndKeepsItsFetch(t *testing.T) {
 	h.isClientFull = false
 	h.runFor(busyTickInterval)
 	require.Len(t, h.reads, 1)
+}
+
+func TestDispatchAndReadHaveTheWindowOfTheTicket(t *testing.T) {
+	h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
+	h.update(h.submit(request),
+		protocol.Update{State: protocol.StateAssigned, Worker: 1, Assignment: protocol.Assignment{ID: 1}, Window: 100})
+	h.sendResult(h.connectWorker(), protocol.Result{OutputBytes: blockBytes})
+	h.update(request, completedOnWorker1)
+	require.Equal(t, protocol.Window(100), h.getLastDispatch().Window)
+	require.Equal(t, protocol.Window(100), h.reads[0].Window)
 }
 
 func TestTenantsTakeTurnsOnALink(t *testing.T) {
@@ -139,7 +150,7 @@ func TestSmallResultIsAcknowledgedByTheNextDispatch(t *testing.T) {
 	h.update(request, completedOnWorker1)
 	h.runFor(10 * time.Second)
 	h.assign(h.submit(newRequest(assuredTenant)), 1, 2)
-	require.Equal(t, []protocol.Ack{{Ticket: 50, IsFetched: true}}, h.getLastDispatch().Acks)
+	require.Equal(t, []protocol.Ack{{Ticket: 50, Tenant: assuredTenant, IsFetched: true}}, h.getLastDispatch().Acks)
 	require.Zero(t, h.ackMessageCount)
 	require.Empty(t, h.reads)
 }
@@ -152,7 +163,7 @@ func TestWaitingAcksAreSentWhenTheLastGuardDisconnects(t *testing.T) {
 		require.Empty(t, h.acks)
 		h.Guards.HandleGuardDisconnect(h.time, guard)
 	}
-	require.Equal(t, []protocol.Ack{{Ticket: 50, IsFetched: true}}, h.acks)
+	require.Equal(t, []protocol.Ack{{Ticket: 50, Tenant: assuredTenant, IsFetched: true}}, h.acks)
 }
 
 func TestResultThatNoClientReceivedIsNotAcknowledged(t *testing.T) {
@@ -167,7 +178,7 @@ func TestResultThatNoClientReceivedIsNotAcknowledged(t *testing.T) {
 		h.update(request, completedOnWorker1)
 		h.Workers.HandleAckRequest(h.time, link, &protocol.AckRequest{})
 		require.Len(t, h.finished, 1)
-		require.Equal(t, []protocol.Ack{{Ticket: 50, IsCommitted: true}}, h.acks)
+		require.Equal(t, []protocol.Ack{{Ticket: 50, Tenant: assuredTenant, IsCommitted: true}}, h.acks)
 	}
 }
 
@@ -182,7 +193,8 @@ func TestResultWithoutAKeyIsReleasedOnlyIfItsClientLeft(t *testing.T) {
 		link := h.connectWorker()
 		detach(h.Machine, h.time, request)
 		h.Workers.HandleAckRequest(h.time, link, &protocol.AckRequest{})
-		expected := protocol.Ack{Ticket: 50, IsFetched: !isEvicted, HasRead: true, Recipient: request.getRecipient()}
+		expected := protocol.Ack{Ticket: 50, Tenant: assuredTenant, IsFetched: !isEvicted, HasRead: true,
+			Recipient: request.getRecipient()}
 		require.Equal(t, []protocol.Ack{expected}, h.acks)
 	}
 }

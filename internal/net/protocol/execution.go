@@ -143,6 +143,7 @@ type Dispatch struct {
 	Shard      ShardID
 	Ticket     DecisionID
 	Tenant     TenantID
+	Window     Window // of the ticket; see Read.Window
 	Assignment Assignment
 	Endpoint   Endpoint
 	Stream     bool
@@ -171,6 +172,7 @@ func (d *Dispatch) Code(c *codec.Coder) {
 	codec.Uint(c, &d.Shard)
 	codec.Uint(c, &d.Ticket)
 	codec.Uint(c, &d.Tenant)
+	codec.Int(c, &d.Window)
 	d.Assignment.Code(c)
 	codec.Uint(c, &d.Endpoint)
 	hasTrace := d.Trace.Parent != ""

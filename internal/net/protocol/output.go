@@ -27,6 +27,8 @@ type Read struct {
 	Shard  ShardID
 	Ticket DecisionID
 	Tenant TenantID
+	// Window is that of the ticket. It distinguishes tickets with the same ID, which a restore in release 0.2.0 reuses.
+	Window Window
 	Offset uint64
 	// IsFirst marks a client request's first Read. An Ack with HasRead follows its last.
 	IsFirst bool
@@ -47,6 +49,7 @@ func (r *Read) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Shard)
 	codec.Uint(c, &r.Ticket)
 	codec.Uint(c, &r.Tenant)
+	codec.Int(c, &r.Window)
 	codec.Uint(c, &r.Offset)
 	codec.Flags(c, &r.IsFirst, &r.IsOriginalWorker)
 	codec.Uint(c, &r.Recipient)
@@ -103,6 +106,7 @@ func (k *Chunk) Code(c *codec.Coder) {
 type Ack struct {
 	Shard  ShardID
 	Ticket DecisionID
+	Tenant TenantID
 	// HasDeliveredContent says that generated content of a running stream was written to a client.
 	HasDeliveredContent bool
 	// IsContentLost withdraws HasDeliveredContent: the client had already left.
@@ -122,6 +126,7 @@ type Ack struct {
 func (a *Ack) Code(c *codec.Coder) {
 	codec.Uint(c, &a.Shard)
 	codec.Uint(c, &a.Ticket)
+	codec.Uint(c, &a.Tenant)
 	codec.Flags(c, &a.HasDeliveredContent, &a.IsFetched, &a.HasRead, &a.IsContentLost, &a.IsCommitted)
 	codec.Uint(c, &a.Recipient)
 }

@@ -21,6 +21,7 @@ type fixture struct {
 	bodies             map[uint64]string
 	tokenCounts        map[uint64]uint32 // of the jobs whose tokens are visible
 	started, cancelled []uint64
+	tenant             protocol.TenantID // of readOutput and acknowledgeFetch
 }
 
 func newFixture(limits core.Limits, slots uint32, cancelDelay time.Duration) *fixture {

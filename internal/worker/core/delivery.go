@@ -40,7 +40,7 @@ func (h *Host) appendEvents(now protocol.Time, job *Job, events []byte, isConten
 		return
 	}
 	if job.stream == nil {
-		job.stream = h.store.add(job.getKey(), job.Tenant)
+		job.stream = h.store.add(job.getKey(), job.Tenant, job.window)
 		job.stream.Stream = true
 		job.stream.job = job
 	}
@@ -107,7 +107,7 @@ func (h *Host) applyAcks(now protocol.Time, session *Session, acks []protocol.Ac
 	for index := range acks {
 		ack := &acks[index]
 		stored := h.store.outputs[resultcache.Key{Shard: ack.Shard, Ticket: ack.Ticket}]
-		if stored == nil {
+		if stored == nil || stored.Tenant != ack.Tenant {
 			continue
 		}
 		if stored.job != nil {

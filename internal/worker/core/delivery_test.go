@@ -31,14 +31,14 @@ func (f *fixture) readOutput(id uint64) string {
 	f.Streams[handle] = ""
 	for isFirst := true; isFirst || f.LastChunk.RemainingBytes > 0; isFirst = false {
 		f.host.HandleRead(f.now, f.Session, &protocol.Read{Handle: handle, Worker: f.worker.Incarnation,
-			Ticket: protocol.DecisionID(id), Offset: uint64(len(f.Streams[handle])), IsFirst: isFirst})
+			Ticket: protocol.DecisionID(id), Tenant: f.tenant, Offset: uint64(len(f.Streams[handle])), IsFirst: isFirst})
 	}
 	return f.Streams[handle]
 }
 
 func (f *fixture) acknowledgeFetch(id uint64) {
-	f.host.HandleAcks(f.now, f.Session,
-		&protocol.Acks{Acks: []protocol.Ack{{Ticket: protocol.DecisionID(id), IsFetched: true, HasRead: true}}})
+	f.host.HandleAcks(f.now, f.Session, &protocol.Acks{Acks: []protocol.Ack{
+		{Ticket: protocol.DecisionID(id), Tenant: f.tenant, IsFetched: true, HasRead: true}}})
 }
 
 func TestCancellationIsBilledOnlyAfterDeliveredContent(t *testing.T) {
@@ -111,6 +111,22 @@ func TestCongestedLinkIsPushedOnlyLengths(t *testing.T) {
 	require.Equal(t, string(bytes.Repeat(event, 100)), f.readOutput(1))
 }
 
+func TestJobOutputIsServedOnlyForItsWindow(t *testing.T) {
+	for _, isStream := range []bool{false, true} {
+		f := newFixture(core.NewDefaultLimits(), 1, 0)
+		f.sendDispatch(1, func(d *protocol.Dispatch) { d.Window, d.Stream = 100, isStream })
+		if isStream {
+			f.host.Emit(f.now, f.jobs[1], []byte("event"), core.Tokens{})
+		} else {
+			f.completeJob(1)
+		}
+		f.host.HandleRead(f.now, f.Session, &protocol.Read{Worker: f.worker.Incarnation, Ticket: 1, Window: 200})
+		require.Equal(t, protocol.ChunkExpired, f.LastChunk.Kind, isStream)
+		f.host.HandleRead(f.now, f.Session, &protocol.Read{Worker: f.worker.Incarnation, Ticket: 1, Window: 100})
+		require.Equal(t, protocol.ChunkRead, f.LastChunk.Kind, isStream)
+	}
+}
+
 func TestUnfetchedResultsCostOnlyTheirTenant(t *testing.T) {
 	limits := core.NewDefaultLimits()
 	limits.MaxUnfetchedBytes, limits.ResultCacheBytes = 16<<20, 1<<20
@@ -130,14 +146,18 @@ func TestUnfetchedResultsCostOnlyTheirTenant(t *testing.T) {
 	require.Equal(t, 4, countAccepted(withTenant(2), bestEffort))
 	require.Equal(t, []protocol.TenantID{2}, f.host.ListFullTenants())
 	require.Equal(t, 4, countAccepted(withTenant(2)), "best-effort jobs are refused first")
+	f.tenant = 3
 	for ; id < 200; id++ {
 		require.True(t, f.runJob(id, large, withTenant(3), bestEffort).Outcome.Billed)
 		f.acknowledgeFetch(id)
 	}
+	f.tenant = 1
 	require.Equal(t, "async", f.readOutput(1))
+	f.tenant = 2
 	require.Equal(t, string(large), f.readOutput(2))
 	f.host.HandleAcks(f.now, f.Session,
-		&protocol.Acks{Acks: []protocol.Ack{{Ticket: 1, HasRead: true}, {Ticket: 2, HasRead: true}}})
+		&protocol.Acks{Acks: []protocol.Ack{{Ticket: 1, Tenant: 1, HasRead: true}, {Ticket: 2, Tenant: 2, HasRead: true}}})
+	f.tenant = 1
 	f.advanceTime(limits.ResultRetention)
 	require.Zero(t, f.host.GetUnfetchedBytes())
 	require.Empty(t, f.readOutput(1))

@@ -46,6 +46,7 @@ type Job struct {
 	IgnoresCancel bool
 
 	phase          phase
+	window         protocol.Window
 	reportsOutcome bool
 	isKeyless      bool
 	isAwaited      bool // see isAwaitedAssured
@@ -128,6 +129,7 @@ func (h *Host) newJob(now protocol.Time, worker *Worker, dispatch *protocol.Disp
 	job.Shard = dispatch.Shard
 	job.Ticket = dispatch.Ticket
 	job.Tenant = dispatch.Tenant
+	job.window = dispatch.Window
 	job.Assignment = dispatch.Assignment
 	job.Endpoint = dispatch.Endpoint
 	job.Stream = dispatch.Stream

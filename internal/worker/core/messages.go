@@ -111,7 +111,8 @@ func (h *Host) announceStart(target attachment, job *Job) {
 
 // findFinished returns the ticket's result if the assignment of dispatch produced it, or nil.
 func (h *Host) findFinished(now protocol.Time, dispatch *protocol.Dispatch) *output {
-	found := h.store.find(now, dispatch.Tenant, resultcache.Key{Shard: dispatch.Shard, Ticket: dispatch.Ticket})
+	key := resultcache.Key{Shard: dispatch.Shard, Ticket: dispatch.Ticket}
+	found := h.store.find(now, dispatch.Tenant, dispatch.Window, key)
 	if found == nil || found.job != nil || found.Assignment != dispatch.Assignment.ID {
 		return nil
 	}

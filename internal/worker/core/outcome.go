@@ -135,7 +135,7 @@ func (h *Host) finishJob(now protocol.Time, job *Job, body []byte) {
 		h.publishState(job, protocol.JobFinished, nil, h.retainOutput(now, job, body))
 		return
 	}
-	if stored := h.store.outputs[job.getKey()]; stored != nil {
+	if stored := h.store.outputs[job.getKey()]; stored != nil && stored.MatchesTicket(job.Tenant, job.window) {
 		h.store.remove(stored)
 	}
 	job.stream = nil
@@ -145,7 +145,7 @@ func (h *Host) finishJob(now protocol.Time, job *Job, body []byte) {
 			h.limits.MaxOutputBytes))
 	}
 	h.store.cache.Put(now, job.getKey(), &resultcache.Result{Assignment: job.Assignment.ID, Outcome: *outcome,
-		Tenant: job.Tenant,
+		Tenant: job.Tenant, Window: job.window,
 		Output: body[:min(len(body), protocol.OutputBlockBytes)], Expiry: now.Add(h.limits.ResultRetention)})
 	h.publishState(job, protocol.JobFinished, body, nil)
 }
@@ -154,7 +154,7 @@ func (h *Host) finishJob(now protocol.Time, job *Job, body []byte) {
 func (h *Host) retainOutput(now protocol.Time, job *Job, body []byte) *output {
 	finished := job.stream
 	if finished == nil {
-		finished = h.store.add(job.getKey(), job.Tenant)
+		finished = h.store.add(job.getKey(), job.Tenant, job.window)
 		finished.setBody(body)
 	}
 	finished.Assignment = job.Assignment.ID

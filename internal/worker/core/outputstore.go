@@ -97,7 +97,7 @@ func (s *outputStore) hasRoomForJob(dispatch *protocol.Dispatch) bool {
 }
 
 // add returns a new, empty output.
-func (s *outputStore) add(key resultcache.Key, tenant protocol.TenantID) *output {
+func (s *outputStore) add(key resultcache.Key, tenant protocol.TenantID, window protocol.Window) *output {
 	var added *output
 	if last := len(s.free) - 1; last >= 0 {
 		added, s.free = s.free[last], s.free[:last]
@@ -105,7 +105,7 @@ func (s *outputStore) add(key resultcache.Key, tenant protocol.TenantID) *output
 		added = new(output)
 	}
 	added.key = key
-	added.Tenant = tenant
+	added.Tenant, added.Window = tenant, window
 	added.timer.Owner = added
 	s.outputs[key] = added
 	return added
@@ -148,11 +148,16 @@ func (s *outputStore) remove(removed *output) {
 }
 
 // find returns the ticket's output from the store or the cache, or nil. It is valid until the next call.
-func (s *outputStore) find(now protocol.Time, tenant protocol.TenantID, key resultcache.Key) *output {
-	if stored := s.outputs[key]; stored != nil {
+func (s *outputStore) find(
+	now protocol.Time,
+	tenant protocol.TenantID,
+	window protocol.Window,
+	key resultcache.Key,
+) *output {
+	if stored := s.outputs[key]; stored != nil && stored.MatchesTicket(tenant, window) {
 		return stored
 	}
-	result, found := s.cache.Get(now, tenant, key)
+	result, found := s.cache.Get(now, tenant, window, key)
 	if !found {
 		return nil
 	}
@@ -163,7 +168,7 @@ func (s *outputStore) find(now protocol.Time, tenant protocol.TenantID, key resu
 // findForRead is find, and keeps the output for the reader's later Reads.
 func (s *outputStore) findForRead(now protocol.Time, session *Session, read *protocol.Read) *output {
 	s.removeForeignResult(read)
-	found := s.find(now, read.Tenant, resultcache.Key{Shard: read.Shard, Ticket: read.Ticket})
+	found := s.find(now, read.Tenant, read.Window, resultcache.Key{Shard: read.Shard, Ticket: read.Ticket})
 	if found == &s.cached && (len(found.Blocks) > 0 || found.Stream && read.MaxBytes != 0) {
 		found = s.addCopy(found.key, read.Tenant, &found.Result)
 		found.isFetched = true
@@ -188,7 +193,7 @@ func (o *output) getReadDeadline() protocol.Time {
 }
 
 func (s *outputStore) addCopy(key resultcache.Key, tenant protocol.TenantID, result *resultcache.Result) *output {
-	added := s.add(key, tenant)
+	added := s.add(key, tenant, result.Window)
 	buffer := added.Output
 	added.Result = *result
 	added.Tenant = tenant
@@ -331,9 +336,13 @@ func (h *Host) ListUnfetchedResults(now protocol.Time) []UnfetchedResult {
 	return results
 }
 
-// RestoreResult adds a result that an earlier process listed. It keeps its expiry, and replaces one with its key.
+// RestoreResult adds a result that an earlier process listed. It keeps its expiry, and replaces one with its key,
+// unless that has a later Window: a restore has then lost the ticket of saved.
 func (h *Host) RestoreResult(saved *UnfetchedResult) {
 	if replaced := h.store.outputs[saved.Key]; replaced != nil {
+		if replaced.Window > saved.Result.Window {
+			return
+		}
 		h.store.remove(replaced)
 	}
 	restored := h.store.addCopy(saved.Key, saved.Tenant, &saved.Result)

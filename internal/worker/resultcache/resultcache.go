@@ -43,6 +43,13 @@ type Result struct {
 	Output []byte
 	Expiry protocol.Time
 	Tenant protocol.TenantID
+	// Window is that of the ticket, or 0 if release 0.3.0 saved the result.
+	Window protocol.Window
+}
+
+// MatchesTicket reports whether the result can be that of a ticket with its Key, tenant and window.
+func (r *Result) MatchesTicket(tenant protocol.TenantID, window protocol.Window) bool {
+	return r.Tenant == tenant && (r.Window == window || r.Window == 0)
 }
 
 type indexEntry struct {
@@ -100,6 +107,7 @@ func New(maxBytes int) *Cache {
 
 func (c *Cache) codeResult(result *Result) {
 	codec.Uint(&c.coder, &result.Assignment)
+	codec.Int(&c.coder, &result.Window)
 	result.Outcome.Code(&c.coder)
 	codec.Flags(&c.coder, &result.Stream)
 	codec.Bytes(&c.coder, &result.Output)
@@ -179,10 +187,10 @@ func (c *Cache) chargeBytes(owner *partition, byteCount int) {
 }
 
 // Get returns the result of a tenant's ticket. Its Output is valid until the next Put.
-func (c *Cache) Get(now protocol.Time, tenant protocol.TenantID, key Key) (result Result, found bool) {
+func (c *Cache) Get(now protocol.Time, tenant protocol.TenantID, window protocol.Window, key Key) (Result, bool) {
 	owner := c.byTenant[tenant]
 	if owner == nil {
-		return result, false
+		return Result{}, false
 	}
 	for position := range slices.Backward(owner.segments) {
 		candidate := &owner.segments[position]
@@ -191,11 +199,13 @@ func (c *Cache) Get(now protocol.Time, tenant protocol.TenantID, key Key) (resul
 		}
 		for _, entry := range slices.Backward(candidate.index) {
 			if entry.key == key && entry.expiry > now {
-				return c.decodeResult(tenant, candidate, entry), true
+				if result := c.decodeResult(tenant, candidate, entry); result.MatchesTicket(tenant, window) {
+					return result, true
+				}
 			}
 		}
 	}
-	return result, false
+	return Result{}, false
 }
 
 func (c *Cache) decodeResult(tenant protocol.TenantID, source *segment, entry indexEntry) Result {

@@ -20,12 +20,12 @@ func TestResultExpiresAfterRetention(t *testing.T) {
 		Expiry:     60e6,
 	}
 	cache.Put(0, key, &expected)
-	actual, found := cache.Get(59e6, 0, key)
+	actual, found := cache.Get(59e6, 0, 0, key)
 	require.True(t, found)
 	require.Equal(t, expected, actual)
-	_, found = cache.Get(0, 0, Key{Ticket: 7})
+	_, found = cache.Get(0, 0, 0, Key{Ticket: 7})
 	require.False(t, found, "another shard's ticket")
-	_, found = cache.Get(60e6, 0, key)
+	_, found = cache.Get(60e6, 0, 0, key)
 	require.False(t, found)
 	cache.Evict(60e6)
 	require.Zero(t, cache.GetUsedBytes())
@@ -36,9 +36,9 @@ func TestOversizedResultEvictsNothing(t *testing.T) {
 	cache := New(1 << 20)
 	cache.Put(0, Key{Ticket: 1}, &Result{Expiry: 1})
 	cache.Put(0, Key{Ticket: 2}, &Result{Output: make([]byte, 600<<10), Expiry: 1})
-	_, found := cache.Get(0, 0, Key{Ticket: 1})
+	_, found := cache.Get(0, 0, 0, Key{Ticket: 1})
 	require.True(t, found)
-	_, found = cache.Get(0, 0, Key{Ticket: 2})
+	_, found = cache.Get(0, 0, 0, Key{Ticket: 2})
 	require.False(t, found)
 }
 
@@ -51,10 +51,10 @@ func TestEvictionKeepsByteLimitAndContent(t *testing.T) {
 		outputs[key] = bytes.Repeat([]byte{byte(step)}, random.IntN(1<<random.IntN(17)))
 		cache.Put(0, key, &Result{Output: outputs[key], Expiry: 1})
 		require.LessOrEqual(t, cache.GetUsedBytes(), maxBytes)
-		_, found := cache.Get(0, 0, key)
+		_, found := cache.Get(0, 0, 0, key)
 		require.True(t, found, "the newest result")
 		key = Key{Ticket: protocol.DecisionID(random.IntN(500))}
-		if result, found := cache.Get(0, 0, key); found {
+		if result, found := cache.Get(0, 0, 0, key); found {
 			require.True(t, bytes.Equal(outputs[key], result.Output))
 		}
 	}
@@ -80,9 +80,9 @@ func TestTenantBelowAnEqualShareLosesNoResult(t *testing.T) {
 		require.LessOrEqual(t, cache.GetUsedBytes(), maxBytes)
 	}
 	for key, result := range expected {
-		actual, _ := cache.Get(0, result.Tenant, key)
+		actual, _ := cache.Get(0, result.Tenant, 0, key)
 		require.Equal(t, result, actual)
-		_, found := cache.Get(0, 1, key)
+		_, found := cache.Get(0, 1, 0, key)
 		require.False(t, found, "another tenant's ticket")
 	}
 	cache.Evict(20000)
@@ -97,7 +97,7 @@ func TestLargeResultsOfOneTenantEvictOnlyItsOwn(t *testing.T) {
 		cache.Put(0, Key{Ticket: ticket}, &Result{Tenant: 2, Blocks: blocks, Expiry: 1})
 	}
 	for ticket, isExpected := range map[protocol.DecisionID]bool{1: true, 2: false, 100: true} {
-		_, found := cache.Get(0, protocol.TenantID(min(ticket, 2)), Key{Ticket: ticket})
+		_, found := cache.Get(0, protocol.TenantID(min(ticket, 2)), 0, Key{Ticket: ticket})
 		require.Equal(t, isExpected, found, "ticket %d", ticket)
 	}
 }
