@@ -1,6 +1,10 @@
 package worker
 
 import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -55,5 +59,23 @@ func TestAckReleasesOnlyAResultOfItsTenant(t *testing.T) {
 		acks := []protocol.Ack{{Ticket: 1, Tenant: tenant, IsFetched: true}}
 		a.host.HandleAcks(0, core.NewSession(nil), &protocol.Acks{Acks: acks})
 		require.Equal(t, tenant == 2, a.host.HasUnfetchedResult(), tenant)
+	}
+}
+
+func TestDocumentedDowngradeRestoresTheLegacyResultFile(t *testing.T) {
+	manual, err := os.ReadFile("../../docs/operations.md")
+	require.NoError(t, err)
+	script := regexp.MustCompile("mv legacy-results[^`]*").Find(manual)
+	path := writeLegacyResultFile(t, newSavedResult("old"))
+	for range 2 { // The second upgrade must not find the markers of the first.
+		for _, name := range []string{"other", "owner"} {
+			a := loadAgent(t, filepath.Dir(path), "cluster", name)
+			a.takeover.releaseLock()
+			require.True(t, a.host.HasUnfetchedResult(), name)
+		}
+		command := exec.CommandContext(t.Context(), "sh", "-c", string(script))
+		command.Dir = filepath.Dir(path)
+		require.NoError(t, command.Run())
+		require.FileExists(t, path)
 	}
 }
