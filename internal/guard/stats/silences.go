@@ -16,6 +16,8 @@ type Silences struct {
 	Gaps []coverage.Range
 	// Lifetimes are those of the recent gateways, without the windows that are not yet due.
 	Lifetimes coverage.Lifetimes
+	// FirstRecordWindow is that of the shard's first record, or 0 after a restore from a snapshot.
+	FirstRecordWindow protocol.Window
 }
 
 // GetSilences returns the shard's Silences while window now is open.
@@ -26,11 +28,21 @@ func (c *Collector) GetSilences(now protocol.Window) Silences {
 	for id, lifetime := range lifetimes {
 		lifetimes[id] = coverage.Range{First: lifetime.First, Last: min(lifetime.Last, now-CountingLag)}
 	}
-	return Silences{c.coverage.GetFirstWindow(), slices.DeleteFunc(gaps, isOld), lifetimes}
+	silences := Silences{c.coverage.GetFirstWindow(), slices.DeleteFunc(gaps, isOld), lifetimes, 0}
+	if c.restoredAt == 0 {
+		silences.FirstRecordWindow = c.firstRecordWindow
+	}
+	return silences
 }
 
 // ListMissingGateways returns the lifetimes, from window first on, of the gateways that reached other but not s.
+// It omits the windows before the shard's creation: it had no record, and a running gateway did not yet count for it.
 func (s Silences) ListMissingGateways(other Silences, first protocol.Window) []coverage.Range {
+	for id := range s.Lifetimes {
+		if lifetime, found := other.Lifetimes[id]; found && lifetime.First < s.FirstWindow {
+			first = max(first, min(s.FirstWindow, s.FirstRecordWindow))
+		}
+	}
 	return coverage.ClipRanges(s.Lifetimes.ListMissing(other.Lifetimes), coverage.Range{First: first, Last: math.MaxInt64})
 }
 

@@ -103,6 +103,8 @@ type Collector struct {
 	plans catalog.Plans
 	// firstWindow is the first one whose records were all applied here, and not restored from a snapshot.
 	firstWindow protocol.Window
+	// firstRecordWindow is that of the first record that Apply got.
+	firstRecordWindow protocol.Window
 	// restoredAt is the time of that snapshot, which lacks lateStreams.
 	restoredAt protocol.Time
 	coverage   *coverage.Tracker
@@ -131,6 +133,9 @@ func (c *Collector) Reset(state *ledger.Ledger) {
 
 // Apply applies a record to state and, unless it is void, counts it.
 func (c *Collector) Apply(state *ledger.Ledger, next record.Record) error {
+	if c.firstRecordWindow == 0 {
+		c.firstRecordWindow = state.Time.Window()
+	}
 	var closing ledger.Ticket
 	if outcome, isOutcome := next.(*record.Outcome); isOutcome {
 		if ticket := state.FindTicket(outcome.Ticket); ticket != nil {

@@ -20,7 +20,7 @@ type controlChange struct {
 	*catalog.Change
 }
 
-// controlHistory is the control log without its lease renewals.
+// controlHistory is the control log without its lease renewals and Worker.Predecessors.
 type controlHistory struct {
 	segments []Segment
 	catalog  *catalog.Catalog // after all segments
@@ -108,6 +108,9 @@ func decodeChanges(entries []wal.Entry, applied uint64) ([]controlChange, error)
 		}
 		if err := codec.Decode(entry.Data, change); err != nil {
 			return nil, fmt.Errorf("entry %d: %w", entry.Index, err)
+		}
+		for index := range change.Workers {
+			change.Workers[index].Predecessors = nil // Only gateways need them, and each registration repeats the list.
 		}
 		if position == len(entries)-1 || change.PlansVersion != 0 || change.Restore.Epoch != 0 ||
 			len(change.Settings)+len(change.Members)+len(change.Shards)+len(change.Tenants)+
