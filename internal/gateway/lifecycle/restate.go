@@ -31,7 +31,8 @@ func (r *restatement) isComplete() bool { return len(r.bestEffort)+len(r.running
 // isRunning reports whether the request created its ticket, and only waits for the worker that has it.
 func (r *Request) isRunning() bool {
 	call := &r.call
-	return r.phase == phaseHolding && call.handle != 0 && !call.hasReport && !r.abandoned && !r.Status.Replayed
+	return r.phase == phaseHolding && call.handle != 0 && !call.hasReport && !r.abandoned &&
+		r.stop == protocol.StopNone && !r.Status.Replayed
 }
 
 func (m *Machine) startRestatement(s *session) {
