@@ -13,4 +13,5 @@
   Behind a TCP proxy, or with a full window before Linux 6.15, a failed machine looks paused until TCP notices. Its requests then fail late, but unbilled.
 - **Open:** A paused virtual machine sends exactly what a failed one sends, so no worker can both wait for the first and fail the second within 3 s.
 - **Test:** `TestWithheldCompletionSurvivesAPauseOfItsGateway`, `TestKeylessStreamsSurviveAPausedGateway`, `TestOnlyAPeerThatDropsPacketsStopsAcknowledging`.
+  For the bounds: `TestProbeOfAFullWindowLimitsTheRetransmissionTimeout`, `TestShutdownTimeoutBoundsTheWaitForAPausedGateway`, `TestTimeoutReleasesTheOutputThatIsWithheldForAPausedGateway`.
   `TestWithheldCompletionSurvivesAPauseOfItsGatewaysMachine` and `TestKeylessJobFailsSoonAfterItsGatewayDiesBehindAProxy` are expected to fail.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 // The first stream ends during the pause, and the second after it.
@@ -26,4 +27,19 @@ func TestKeylessStreamsSurviveAPausedGateway(t *testing.T) {
 		result := c.send(newStream(first, "", tokenCounts[index]), opened.Done)
 		assert.True(t, result.isWholeStream(), result)
 	})
+}
+
+func TestShutdownTimeoutBoundsTheWaitForAPausedGateway(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 160, "--noise-sigma=0", "--prefill-share=0", "--tail-probability=0", "--shutdown-timeout=4s")
+	result := c.send(newStream(first, "", 200), func() {
+		require.NoError(t, c.SignalNode(first, syscall.SIGSTOP))
+		defer func() { assert.NoError(t, c.SignalNode(first, syscall.SIGCONT)) }()
+		require.NoError(t, c.SignalNode(worker, syscall.SIGTERM))
+		require.Eventually(t, func() bool { return !c.IsNodeRunning(worker) }, waitTimeout/2, 20*time.Millisecond)
+	})
+	require.False(t, result.isWholeStream(), result)
+	status := c.send(newLookup(second, assured, result.header.Get("X-Request-Id")), nil)
+	require.Equal(t, "worker_lost", status.get("error.code").Str, status)
+	require.False(t, status.get("billed").Bool(), status)
 }

@@ -1,6 +1,7 @@
 package eventloop_test
 
 import (
+	"errors"
 	"net"
 	"testing"
 	"time"
@@ -36,4 +37,28 @@ func TestOnlyAPeerThatDropsPacketsStopsAcknowledging(t *testing.T) {
 			require.Eventually(t, isSilent, time.Minute, 20*time.Millisecond)
 		})
 	}
+}
+
+func TestProbeOfAFullWindowLimitsTheRetransmissionTimeout(t *testing.T) {
+	socket, _ := connectSocket(t, startLoop(t, returnLongDelay)) // The client never reads.
+	sender, err := socket.SyscallConn()
+	require.NoError(t, err)
+	require.NoError(t, sender.Write(func(descriptor uintptr) bool {
+		for data := make([]byte, 1<<20); err == nil; {
+			_, err = unix.Write(int(descriptor), data)
+		}
+		return true
+	}))
+	require.ErrorIs(t, err, unix.EAGAIN)
+	require.True(t, socket.ProbePeerKernel(time.Minute))
+
+	var maxRTOMilliseconds int
+	require.NoError(t, sender.Control(func(descriptor uintptr) {
+		maxRTOMilliseconds, err = unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS)
+	}))
+	if errors.Is(err, unix.ENOPROTOOPT) {
+		t.Skip("TCP_RTO_MAX_MS needs Linux 6.15")
+	}
+	require.NoError(t, err)
+	require.Equal(t, 1000, maxRTOMilliseconds)
 }

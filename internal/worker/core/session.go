@@ -46,6 +46,8 @@ type Session struct {
 	// lastFrameAt is the time of a gateway's latest frame. unconfirmedHandles have completions that wait for the next.
 	lastFrameAt        protocol.Time
 	unconfirmedHandles []uint64
+	// resumedAt is the time of the latest protocol.FrameResumeStart, or 0 if protocol.FrameResumeEnd has followed it.
+	resumedAt protocol.Time
 }
 
 // NewSession returns the state of a new connection.
@@ -146,6 +148,10 @@ func (h *Host) HandleGatewayFrame(now protocol.Time, session *Session, frame pro
 		h.HandleAcks(now, session, &acks)
 	case protocol.FramePing:
 		session.send(protocol.FramePong, emptyPayload{})
+	case protocol.FrameResumeStart:
+		session.resumedAt = now
+	case protocol.FrameResumeEnd:
+		session.resumedAt = 0
 	case protocol.FramePong:
 	default:
 		return ErrUnexpectedFrame

@@ -30,8 +30,14 @@ func (j *Job) needsClientConfirmation(now protocol.Time) bool {
 		return false
 	}
 	return j.departureReason != protocol.StopNone || !slices.ContainsFunc(j.attachments, func(target attachment) bool {
-		return !target.session.isClosed() && now.Sub(target.session.lastFrameAt) <= maxUnconfirmedSilence
+		return !target.session.isClosed() && now.Sub(target.session.lastFrameAt) <= maxUnconfirmedSilence &&
+			!j.mayHaveUnreadDisconnect(target)
 	})
+}
+
+// mayHaveUnreadDisconnect reports whether target's gateway is still reading its input from a pause during the job.
+func (j *Job) mayHaveUnreadDisconnect(target attachment) bool {
+	return j.arrival < target.session.resumedAt
 }
 
 // acceptsClients reports whether the job has started, and a client can still get all its output or cancel it.
@@ -76,6 +82,9 @@ func (s *Session) requestConfirmation(handle uint64) {
 
 // confirmGateway publishes the completions that waited for a frame on session.
 func (h *Host) confirmGateway(now protocol.Time, session *Session) {
+	if session.resumedAt != 0 {
+		return
+	}
 	for _, handle := range session.unconfirmedHandles {
 		job := h.attached[attachment{session, handle}]
 		if job != nil && job.phase == phaseWithheld && job.departureReason == protocol.StopNone {
@@ -102,8 +111,12 @@ func (h *Host) cancelWithheldJob(now protocol.Time, job *Job, cause protocol.Cod
 }
 
 // isHolderConfirmed reports whether a withheld job's ticket has a live holder, which may not reach this worker.
-// The leader drops a dead one within protocol.SessionTimeout.
+// The leader drops a dead one within protocol.SessionTimeout. A resuming one is not confirmed, unless its link has
+// delayed protocol.FrameResumeEnd.
 func (j *Job) isHolderConfirmed(now protocol.Time, stop *protocol.Stop) bool {
 	return j.phase == phaseWithheld && stop.Reason == protocol.StopNone &&
-		now.Sub(j.withheld.completedAt) > protocol.SessionTimeout
+		now.Sub(j.withheld.completedAt) > protocol.SessionTimeout &&
+		!slices.ContainsFunc(j.attachments, func(target attachment) bool {
+			return j.mayHaveUnreadDisconnect(target) && now.Sub(target.session.resumedAt) < 2*protocol.MaxResumePeriod
+		})
 }

@@ -175,3 +175,54 @@ func TestKeylessJobFailsSoonAfterItsGatewayDiesBehindAProxy(t *testing.T) {
 		require.Zero(t, f.host.GetOpenJobCount(), reason)
 	})
 }
+
+func TestResumingGatewayConfirmsNoEarlierJob(t *testing.T) {
+	f := newWithheldFixture(t)
+	sendFrame := func(frame protocol.Frame) {
+		require.NoError(t, f.host.HandleGatewayFrame(f.now, f.Session, frame, nil))
+	}
+	f.sendDispatch(2, withoutKey)
+	f.advanceTime(2 * time.Second)
+	sendFrame(protocol.FrameResumeStart)
+	sendFrame(protocol.FramePong)
+	f.sendStop(1, protocol.StopNone)
+	f.completeJob(2)
+	require.Empty(t, f.Results)
+	f.sendDispatch(3, withoutKey)
+	f.completeJob(3)
+	require.True(t, f.Results[3].Outcome.Billed, "a job from after the pause does not wait")
+
+	f.sendDeparture(t, 1, protocol.StopCancelUnbilled)
+	sendFrame(protocol.FrameResumeEnd)
+	require.True(t, f.Results[2].Outcome.Billed)
+	f.sendStop(1, protocol.StopCancelUnbilled)
+	require.False(t, f.resolveOrphan(t).Billed)
+}
+
+func TestTimeoutReleasesTheOutputThatIsWithheldForAPausedGateway(t *testing.T) {
+	f := newFixture(core.NewDefaultLimits(), 1, 0)
+	f.Session.ProbePeerKernel = func(time.Duration) bool { return true }
+	f.sendDispatch(1, asKeylessStream)
+	f.host.Emit(f.now, f.jobs[1], []byte("a"), core.Tokens{})
+	f.advanceTime(time.Second)
+	f.completeJob(1)
+	require.Equal(t, protocol.JobWithheld, f.sendStop(1, protocol.StopOrphan))
+	f.advanceTime(time.Hour)
+	require.Equal(t, protocol.CodeTimeout, f.Results[1].Outcome.Cause)
+	require.False(t, f.Results[1].Outcome.Billed)
+	require.Zero(t, f.host.GetOpenJobCount())
+	f.host.HandleRead(f.now, f.Session, &protocol.Read{Worker: f.worker.Incarnation, Ticket: 1})
+	require.Equal(t, protocol.ChunkExpired, f.LastChunk.Kind)
+}
+
+func TestDisconnectThatIsReadAfterTheResumePeriodIsNotBilled(t *testing.T) {
+	const reason = "a client that left before the completion is billed"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		f := newWithheldFixture(t)
+		require.NoError(t, f.host.HandleGatewayFrame(f.now, f.Session, protocol.FrameResumeStart, nil))
+		require.NoError(t, f.host.HandleGatewayFrame(f.now, f.Session, protocol.FrameResumeEnd, nil))
+		f.sendDeparture(t, 1, protocol.StopCancelUnbilled)
+		f.sendStop(1, protocol.StopCancelUnbilled)
+		require.False(t, f.resolveOrphan(t).Billed, reason)
+	})
+}

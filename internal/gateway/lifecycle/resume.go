@@ -1,0 +1,47 @@
+package lifecycle
+
+import (
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+// After a pause, the gateway reads its workers' frames and its clients' disconnects in any order. Any frame to a worker
+// would confirm, and so bill, keyless completions. The first is therefore protocol.FrameResumeStart.
+
+const (
+	// minPauseDuration is the least time without uptime that counts as a pause.
+	minPauseDuration = 200 * time.Millisecond
+	// The unread input grows with the pause, so the resume period is its duration divided by resumePeriodDivisor.
+	resumePeriodDivisor = 4
+)
+
+// resumePeriod has the uptimes between which disconnects from a pause may be unread. It is zero outside of one.
+type resumePeriod struct{ start, end time.Duration }
+
+func (w *WorkerClient) startResumePeriod(pauseDuration time.Duration) {
+	period := &w.resumePeriod
+	if period.end == 0 {
+		period.start = w.uptime
+	}
+	period.end = min(max(period.end, w.uptime+pauseDuration/resumePeriodDivisor), period.start+protocol.MaxResumePeriod)
+	for _, link := range w.links.all {
+		if link.connected && len(link.calls) > 0 {
+			link.isResuming = true
+			w.output.SendToWorker(link, protocol.FrameResumeStart, &protocol.Ping{})
+		}
+	}
+}
+
+func (w *WorkerClient) tickResumePeriod() {
+	if w.resumePeriod.end == 0 || w.uptime < w.resumePeriod.end {
+		return
+	}
+	w.resumePeriod = resumePeriod{}
+	for _, link := range w.links.all {
+		if link.connected && link.isResuming {
+			link.isResuming = false
+			w.output.SendToWorker(link, protocol.FrameResumeEnd, &protocol.Ping{})
+		}
+	}
+}
