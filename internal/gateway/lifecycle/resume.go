@@ -16,20 +16,21 @@ const (
 	resumePeriodDivisor = 4
 )
 
-// resumePeriod has the uptimes between which disconnects from a pause may be unread. It is zero outside of one.
-type resumePeriod struct{ start, end time.Duration }
+// resumePeriod lasts until the uptime end, before which disconnects from a pause may be unread. It is then zero.
+type resumePeriod struct{ duration, end time.Duration }
 
 func (w *WorkerClient) startResumePeriod(pauseDuration time.Duration) {
-	period := &w.resumePeriod
-	if period.end == 0 {
-		period.start = w.uptime
-	}
-	period.end = min(max(period.end, w.uptime+pauseDuration/resumePeriodDivisor), period.start+protocol.MaxResumePeriod)
+	hasCalls := false
 	for _, link := range w.links.all {
 		if link.connected && len(link.calls) > 0 {
-			link.isResuming = true
+			link.isResuming, hasCalls = true, true
 			w.output.SendToWorker(link, protocol.FrameResumeStart, &protocol.Ping{})
 		}
+	}
+	// Only a much longer pause restarts a period, so that a starved gateway still gets its completions.
+	duration := min(pauseDuration/resumePeriodDivisor, protocol.MaxResumePeriod)
+	if hasCalls && duration > 2*w.resumePeriod.duration {
+		w.resumePeriod = resumePeriod{duration: duration, end: w.uptime + duration}
 	}
 }
 

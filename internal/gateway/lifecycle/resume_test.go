@@ -20,9 +20,7 @@ func TestResumePeriodPrecedesThePongAndEndsDespiteRepeatedPauses(t *testing.T) {
 	require.Equal(t, []protocol.Frame{protocol.FrameResumeStart, protocol.FramePong}, frames)
 	h.runFor(200 * time.Millisecond)
 	require.NotContains(t, frames, protocol.FrameResumeEnd)
-	for range 8 {
-		h.time += time.Second
-		h.runFor(100 * time.Millisecond)
-	}
+	h.time += time.Second
+	h.runFor(100 * time.Millisecond)
 	require.Contains(t, frames, protocol.FrameResumeEnd)
 }

@@ -53,7 +53,7 @@ const (
 	FrameResumeEnd
 )
 
-// MaxResumePeriod is the longest time for which a gateway runs between FrameResumeStart and FrameResumeEnd.
+// MaxResumePeriod is the longest time for which a gateway runs from its last FrameResumeStart to FrameResumeEnd.
 const MaxResumePeriod = time.Second
 
 // GuardList tells a worker the cluster's current guards.
