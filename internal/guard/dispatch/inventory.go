@@ -94,12 +94,17 @@ func (v *inventory) lookUpWorker(id protocol.WorkerID) *worker {
 }
 
 // getWorker returns the worker's state, which has no slots until the catalog lists it.
+// After a control restore, id may name both a lost worker with open tickets and a listed worker of another model.
 func (v *inventory) getWorker(id protocol.WorkerID, model protocol.ModelID) *worker {
 	entry := getEntry(&v.workersByID, int(id))
-	if *entry == nil {
-		*entry = &worker{workerLoad: workerLoad{id: id, pool: v.getPool(model), position: -1}}
+	if *entry != nil && (*entry).pool.model == model {
+		return *entry
 	}
-	return *entry
+	w := &worker{workerLoad: workerLoad{id: id, pool: v.getPool(model), position: -1}}
+	if *entry == nil || (*entry).catalogVersion == 0 {
+		*entry = w
+	}
+	return w
 }
 
 // updateWorkers follows catalog.Workers and reports whether the set that counts as capacity, or its

@@ -49,10 +49,15 @@ func (d *decider) isDecidable(gateway *ledger.Gateway, attempt *protocol.Attempt
 }
 
 // mayHaveRunOnUnmergedShard reports whether only an unmerged shard can tell the attempt from a retry.
+// It is false if the route has another owner, which may have the request ID.
 func (d *decider) mayHaveRunOnUnmergedShard(attempt *protocol.Attempt, prior admission.Prior) bool {
 	current := d.step.catalog
-	return len(current.UnmergedShards) > 0 && !attempt.GeneratedID && !isRequestIDTaken(prior) &&
-		current.MayUnmergedShardHaveRequestID(attempt.Tenant, requestid.ParseEmbeddedWindow(attempt.RequestID), d.step.now)
+	if len(current.UnmergedShards) == 0 || attempt.GeneratedID || isRequestIDTaken(prior) {
+		return false
+	}
+	embedded := requestid.ParseEmbeddedWindow(attempt.RequestID)
+	return current.MayUnmergedShardHaveRequestID(attempt.Tenant, embedded, d.step.now) &&
+		d.ledger.FindAttemptRoute(attempt, embedded).IsLocal
 }
 
 func isRequestIDTaken(prior admission.Prior) bool {

@@ -37,10 +37,6 @@ func (h *queryHandler) handleQuery(from *session, query protocol.Query, prior ad
 	}
 	update := h.sessions.addUpdate(from, query.Handle)
 	switch {
-	case !isRequestIDTaken(prior) &&
-		h.step.catalog.MayUnmergedShardHaveRequestID(query.Key.Tenant(), query.EmbeddedWindow, h.step.now):
-		update.State = protocol.StateUndecided
-		return
 	case prior.Open != nil:
 		h.notifier.describeOpen(update, h.tickets.get(prior.Index))
 	case prior.Closed != nil:
@@ -49,9 +45,24 @@ func (h *queryHandler) handleQuery(from *session, query protocol.Query, prior ad
 		update.State = protocol.StateNotFound
 	}
 	h.redirector.redirectQuery(update, &query, prior)
+	if !update.IsRedirected && h.mayUnmergedShardHaveLatestTicket(&query, prior) {
+		*update = protocol.Update{Handle: query.Handle, State: protocol.StateUndecided}
+	}
+}
+
+func (h *queryHandler) mayUnmergedShardHaveLatestTicket(query *protocol.Query, prior admission.Prior) bool {
+	current := h.step.catalog
+	// An unmerged shard has issued no ticket in the current epoch.
+	isOfCurrentEpoch := prior.Closed != nil && uint64(prior.Closed.Ticket) > current.Restore.Epoch.GetBase()
+	return !isRequestIDTaken(prior) && !isOfCurrentEpoch &&
+		current.MayUnmergedShardHaveRequestID(query.Key.Tenant(), query.EmbeddedWindow, h.step.now)
 }
 
 func (h *queryHandler) replyUsage(to *session, query protocol.Query) {
+	if h.step.catalog.MayUnmergedShardHaveTenant(query.Key.Tenant()) {
+		h.sessions.addUpdate(to, query.Handle).State = protocol.StateUndecided
+		return
+	}
 	owners := h.ledger.Ownerships.GetOwners(query.Key.Tenant())
 	reply := protocol.UsageReply{Handle: query.Handle, Shards: catalog.ListShards(owners)}
 	for _, model := range h.step.catalog.Models {

@@ -38,6 +38,11 @@ func (c *Catalog) IsUnmerged(shard protocol.ShardID) bool {
 	return slices.ContainsFunc(c.UnmergedShards, func(u UnmergedShard) bool { return u.Shard == shard })
 }
 
+// MayUnmergedShardHaveTenant reports whether an unmerged shard may have served tenant in a lost history.
+func (c *Catalog) MayUnmergedShardHaveTenant(tenant protocol.TenantID) bool {
+	return len(c.UnmergedShards) > 0 && tenant <= c.UnmergedShards[0].LastTenantID
+}
+
 // MayUnmergedShardHaveRequestID reports whether, at now, an unmerged shard may retain a request ID of tenant.
 // embedded is the creation time in that ID, or 0.
 func (c *Catalog) MayUnmergedShardHaveRequestID(
@@ -45,11 +50,11 @@ func (c *Catalog) MayUnmergedShardHaveRequestID(
 	embedded protocol.Window,
 	now protocol.Time,
 ) bool {
-	if len(c.UnmergedShards) == 0 {
+	if !c.MayUnmergedShardHaveTenant(tenant) {
 		return false
 	}
 	unmerged := &c.UnmergedShards[0] // Each resumption gives all entries the same bounds.
-	if tenant > unmerged.LastTenantID || embedded > unmerged.ResumedAt.Add(requestid.MaxLead).Window() {
+	if embedded > unmerged.ResumedAt.Add(requestid.MaxLead).Window() {
 		return false
 	}
 	lastWindow := max(unmerged.ResumedAt.Add(protocol.MaxAttemptLead).Window(), embedded)
