@@ -45,6 +45,9 @@ var (
 	)
 )
 
+// At -scale 1, the client and the model server allocate reservedBytesPerScale in about 10 s.
+const reservedBytesPerScale, maxReservedBytes = 512 << 20, 2 << 30
+
 var allGuards = []string{"guard-1", "guard-2", "guard-3"}
 
 // TestPromisesUnderFaults runs the whole check on one machine.
@@ -193,6 +196,9 @@ func runCheck(t *testing.T, injectFaults func(*localCluster)) (*Record, *Result)
 	plan.UsesHTTP2 = *usesHTTP2
 	plan.MoveInterval = *moveInterval
 	plan.SetScale(*loadScale)
+	// This process is the model server too, so its collector would also keep the workers' slots occupied.
+	restoreCollector := ReserveMemory(min(reservedBytesPerScale*int64(*loadScale), maxReservedBytes))
+	defer restoreCollector()
 	cluster := startLocalCluster(t, plan, backend)
 	require.NoError(t, Setup(t.Context(), plan, directory))
 
@@ -205,6 +211,7 @@ func runCheck(t *testing.T, injectFaults func(*localCluster)) (*Record, *Result)
 	time.Sleep(3 * time.Second)
 	stopLoad()
 	require.NoError(t, <-loadResult)
+	restoreCollector() // A long run's record can exceed the memory limit.
 	plan.AuditFlags = cluster.auditFlags
 	require.NoError(t, Collect(t.Context(), plan, directory))
 

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -165,8 +166,19 @@ func (c *localCluster) addNode(name, credentialsName, commandLine string) {
 	c.startNode(name)
 }
 
+// newNodeCommand returns a command that runs at a lower priority than this process if coreCount is small.
+// The nodes' recovery from an outage saturates such a machine, and the client's wait for a core would count as their latency.
+func newNodeCommand(coreCount int, executablePath string, arguments ...string) *exec.Cmd {
+	const minUnsaturatedCoreCount, niceIncrement = 8, "5"
+	if coreCount >= minUnsaturatedCoreCount {
+		return exec.Command(executablePath, arguments...)
+	}
+	// nice replaces itself with the node, so signals and the exit status are the node's.
+	return exec.Command("nice", append([]string{"-n", niceIncrement, executablePath}, arguments...)...)
+}
+
 func (c *localCluster) startNode(name string) {
-	command := exec.Command(c.plan.Executable, c.nodes[name].arguments...)
+	command := newNodeCommand(runtime.NumCPU(), c.plan.Executable, c.nodes[name].arguments...)
 	log, err := os.OpenFile(
 		filepath.Join(cmp.Or(*recordDirectory, c.directory), name+".log"),
 		os.O_CREATE|os.O_WRONLY|os.O_APPEND,
