@@ -238,7 +238,8 @@ func (c *checker) checkResolution(t *ticket, h *history) {
 			continue
 		}
 		for _, e := range h.executions {
-			isRunningOnLiveWorker := !slices.Contains(f.nodes, e.Worker) &&
+			// A worker that starts an execution after its fault has ended is live again.
+			isRunningOnLiveWorker := (!slices.Contains(f.nodes, e.Worker) || e.Start.After(f.undo)) &&
 				(!isWorkerLost || e.Start.Before(start.Add(resolutionBound)))
 			if isRunningOnLiveWorker && e.End.After(start) {
 				start = e.End

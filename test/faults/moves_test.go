@@ -2,9 +2,13 @@ package faults
 
 import (
 	"path/filepath"
+	"runtime"
 	"testing"
 )
 
 func TestTenantsMoveWhileLeadersFail(t *testing.T) {
-	runScenarioFile(t, filepath.Join("..", "..", "scenarios", "shards", "moves.yaml"))
+	if runtime.NumCPU() > 2 { // This scenario alone nearly fills two cores.
+		t.Parallel()
+	}
+	checkScenarioFile(t, filepath.Join("..", "..", "scenarios", "shards", "moves.yaml"))
 }
