@@ -10,3 +10,4 @@
   The second now runs real processes, because its unit test chose the model's ID itself.
 - **Cost.** Catalog change 9 and shard entry 6. A tenant or model that is created after a restore or a move takes 3 more bytes in a record, and a search instead of an index for each lookup.
   While a shard's report is missing, and for up to 6 days after a creation in that state, only 2 tenant IDs and 2 model IDs accrue each second. Like key IDs, they rely on cluster time not going back across a restore.
+- **Later.** The lead of 2^20 was removed, which changed that cost (bug-tenant-ids-lead-the-clock.md).

@@ -59,12 +59,13 @@ func (l *controlLeadership) run() {
 	call := newEpochCall(group, node.peers.amendment)
 	for l.ctx.Err() == nil {
 		before := node.GetCatalog()
-		node.time.steer(before)
+		medianWall := node.time.steer(before)
 		if node.Now() == 0 {
 			time.Sleep(control.UrgentStepInterval)
 			continue
 		}
 		l.mutex.Lock()
+		l.sequencer.WallTime = medianWall
 		change, err := l.sequencer.BeginStep(node.time.getMonotonic(), node.Now(), call.actor, call.command)
 		l.mutex.Unlock()
 

@@ -49,9 +49,9 @@ func (t *clusterTime) advanceTo(passed protocol.Time) {
 	t.clock.AdvanceTo(t.getMonotonic(), passed)
 }
 
-func (t *clusterTime) steer(current *catalog.Catalog) {
+func (t *clusterTime) steer(current *catalog.Catalog) (medianWall protocol.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	monotonic, wall := t.readClocks()
-	t.clock.SteerToMedian(monotonic, wall, control.CountVoters(current), current.Time)
+	return t.clock.SteerToMedian(monotonic, wall, control.CountVoters(current), current.Time)
 }

@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"slices"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -50,12 +51,13 @@ func (c *GuardClock) ObservePong(
 // of voterCount guards, so that one wrong wall clock cannot set cluster time. A round trip only
 // bounds a peer's reading, and the value nearest to ownWall is used: on a saturated machine the
 // two directions differ by hundreds of milliseconds, so the midpoint would move clocks that agree.
+// It returns the lower median of the readings, or ownWall without a majority.
 func (c *GuardClock) SteerToMedian(
 	monotonic time.Duration,
 	ownWall protocol.Time,
 	voterCount int,
 	minimum protocol.Time,
-) {
+) protocol.Time {
 	walls := []protocol.Time{ownWall}
 	for _, sample := range c.walls {
 		if monotonic-sample.received < wallSampleLifetime {
@@ -65,8 +67,11 @@ func (c *GuardClock) SteerToMedian(
 			)
 		}
 	}
-	if len(walls) > voterCount/2 {
-		c.Steer(monotonic, min(monotonic-c.lastSteered, time.Second), walls, minimum)
-		c.lastSteered = monotonic
+	if len(walls) <= voterCount/2 {
+		return ownWall
 	}
+	c.Steer(monotonic, min(monotonic-c.lastSteered, time.Second), walls, minimum)
+	c.lastSteered = monotonic
+	slices.Sort(walls)
+	return walls[(len(walls)-1)/2]
 }

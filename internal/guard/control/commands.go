@@ -26,6 +26,9 @@ func Preview(current *catalog.Catalog, now protocol.Time, command Command) (*cat
 		return nil, err
 	}
 	// A deferral only delays the change.
+	if err := checkNewIDs(current, change.Time, &change); err != nil && !errors.Is(err, ErrDeferred) {
+		return nil, err
+	}
 	if _, err := schedulePlan(current, &change); err != nil && !errors.Is(err, ErrDeferred) {
 		return nil, err
 	}

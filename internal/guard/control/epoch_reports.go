@@ -24,7 +24,7 @@ func MayHaveLostMoves(current *catalog.Catalog) bool {
 // checkShardReports fails if change needs the report of a shard, and that is missing.
 func (l *Leader) checkShardReports(change *catalog.Change) error {
 	if !l.needsShardReports(change) {
-		return checkNewIDs(l.catalog, change)
+		return checkNewIDs(l.catalog, l.getEarliestResumeTime(change), change)
 	}
 	shard := l.findUnconfirmedShard()
 	if shard == nil || l.reports[shard.ID].Epoch == l.catalog.Restore.Epoch || !l.hasReportTimeoutExpired() ||

@@ -28,6 +28,9 @@ type Command func(current *catalog.Catalog, change *catalog.Change) error
 
 // Leader is the volatile state of one control leadership.
 type Leader struct {
+	// WallTime is the median of the guards' wall clocks before the step. If it is 0, cluster time replaces it.
+	WallTime protocol.Time
+
 	catalog      *catalog.Catalog
 	leadingSince time.Duration // in Elapsed
 	epochSince   time.Duration // in Elapsed; the later of leadingSince and the start of the epoch

@@ -131,15 +131,19 @@ func ApplyRestoreReport(report *catalog.RestoreReport) Command {
 }
 
 // keyIDOrigin is the time from which the first key ID of an epoch counts microseconds. The IDs are below 2^53,
-// and so exact in every JSON parser, until 2310.
+// and so exact in every JSON parser, until 2300.
 var keyIDOrigin = time.Date(2025, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// keyIDsPerEpoch separates the first key IDs of consecutive epochs that have the same ResumedAt.
+const keyIDsPerEpoch = 1 << 16
 
 // getNextKeyID returns an unused key ID. A lost history may have issued the IDs that follow the catalog's last one,
 // and operators repeat its revocations by ID, so a new epoch continues from the time of its start. No history
 // overtakes that clock: the control group cannot commit one key per microsecond.
+// Restores of data that are ahead of the wall clocks all start at the same time, so the epoch is added too.
 func getNextKeyID(current *catalog.Catalog) protocol.KeyID {
 	microseconds := max(current.Restore.ResumedAt.UTC().Sub(keyIDOrigin).Microseconds(), 0)
-	return max(current.GetLastKeyID()+1, protocol.KeyID(microseconds))
+	return max(current.GetLastKeyID()+1, protocol.KeyID(microseconds)+protocol.KeyID(current.Restore.Epoch)*keyIDsPerEpoch)
 }
 
 // RecoverToken creates an admin token, but only while a restore has suspended the earlier ones.

@@ -123,6 +123,7 @@ func TestRestoreNeverReusesATenantIDOfAShard(t *testing.T) {
 		Shards:   []catalog.Shard{{ID: 0}, {ID: 1}},
 		Tenants:  []catalog.Tenant{{ID: 1, Name: "#2", Weight: 1}},
 		Restore:  catalog.Restore{Epoch: 3, Loss: catalog.LossUnacknowledged},
+		Time:     1_800_000_000e6,
 	})
 	leader := control.NewLeader(current)
 	createTenant := func() error {
@@ -234,6 +235,7 @@ func TestNewTenantNeedsNoShardThatReportedToAnEarlierLeader(t *testing.T) {
 		Settings: []catalog.Settings{catalog.DefaultSettings},
 		Shards:   []catalog.Shard{{ID: 0}, {ID: 1}},
 		Restore:  catalog.Restore{Epoch: 3},
+		Time:     1_800_000_000e6,
 	})
 	createTenantUnderNewLeader := func(name string, reportingShards ...protocol.ShardID) error {
 		var err error

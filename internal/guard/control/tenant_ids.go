@@ -1,8 +1,8 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -13,43 +13,47 @@ import (
 // A control group that resumed from copied data may be older than a shard, whose bills and request IDs then have
 // tenant IDs that the catalog lacks. A new tenant with such an ID would own them. The same holds for models.
 //
-// So an epoch's IDs start at its number, which follows the clock, and no ID is ever maxIDLead ahead of that clock.
-// An epoch that lacks the report of a shard starts maxIDLead later, above the IDs of every earlier history.
-const (
-	maxIDLead = 1 << 20
-	// idInterval is the time in which the number of the next epoch rises by 1.
-	idInterval = time.Second / 2
-)
+// So after a resumption IDs are ticks of a clock, and a history assigns only the ticks that have passed since it
+// resumed. No shard's report could permit more: a lost tenant without requests is known only to a backup.
+
+// idInterval is the time between two ticks.
+const idInterval = time.Second / 2
+
+// getFirstID returns the lowest tenant or model ID of a history that resumes at resumedAt.
+func getFirstID(resumedAt protocol.Time) uint32 {
+	return uint32(protocol.ClusterEpoch(0).Next(resumedAt.UTC(), false))
+}
 
 // getNextID returns the ID of a new tenant or model, given the highest one so far.
 func getNextID[ID ~uint32](current *catalog.Catalog, lastID ID) ID {
 	if current.Restore.Epoch == 0 {
 		return lastID + 1
 	}
-	// The epoch is from one guard's clock, which may be slow, and its lowest bit is no part of the time.
-	firstID := ID(max(current.Restore.Epoch/2*2, protocol.ClusterEpoch(0).Next(current.Restore.ResumedAt.UTC(), false)))
-	if current.TenantIDsEpoch != current.Restore.Epoch {
-		firstID += maxIDLead
-	}
-	return max(lastID+1, firstID)
+	return max(lastID+1, ID(getFirstID(current.Restore.ResumedAt)))
 }
 
-// checkIDLead fails if an epoch that starts at now could assign id again.
+// getEarliestResumeTime returns a lower bound for the ResumedAt of any history that starts after change.
+// Cluster time that is ahead of the wall clocks repeats in each restore of the same data.
+func (l *Leader) getEarliestResumeTime(change *catalog.Change) protocol.Time {
+	return min(change.Time, cmp.Or(l.WallTime, change.Time))
+}
+
+// checkIDLead fails if a history that resumes at now could assign id again.
 func checkIDLead[ID ~uint32](current *catalog.Catalog, now protocol.Time, id ID) error {
-	limit := min(int64(current.Restore.Epoch.Next(now.UTC(), false))+maxIDLead, math.MaxUint32)
-	switch delay := time.Duration(int64(id)+1-limit) * idInterval; {
-	case delay <= 0:
+	switch delay := time.Duration(int64(id)+1-int64(getFirstID(now))) * idInterval; {
+	case delay <= 0 || current.Restore.Epoch == 0:
 		return nil
 	case delay <= ShardReportTimeout:
 		return ErrDeferred
 	default:
-		return fmt.Errorf("without the report of every shard after a restore or a move of the data, only 2 tenant IDs "+
-			"and 2 model IDs become available each second; create fewer, or retry in %s", delay.Round(time.Second))
+		return fmt.Errorf("after a restore or a move of the data, only 2 tenant IDs and 2 model IDs become available "+
+			"each second from %s; create fewer, or retry in %s",
+			current.Restore.ResumedAt.UTC().Format(time.RFC3339), delay.Round(time.Second))
 	}
 }
 
 // checkNewIDs is checkIDLead for the new tenants and models of change.
-func checkNewIDs(current *catalog.Catalog, change *catalog.Change) error {
+func checkNewIDs(current *catalog.Catalog, now protocol.Time, change *catalog.Change) error {
 	var highestID uint32
 	for _, tenant := range change.Tenants {
 		if current.GetTenant(tenant.ID) == nil {
@@ -59,7 +63,7 @@ func checkNewIDs(current *catalog.Catalog, change *catalog.Change) error {
 	for _, model := range change.Models {
 		highestID = max(highestID, uint32(model.ID))
 	}
-	return checkIDLead(current, change.Time, highestID)
+	return checkIDLead(current, now, highestID)
 }
 
 // listUnknownTenants returns the tenant IDs of the report that current lacks.

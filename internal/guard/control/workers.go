@@ -307,8 +307,8 @@ func (l *Leader) registerWorkers(updates *workerUpdates) {
 			tracker.isNameInUse(&registration) {
 			continue
 		}
-		if l.catalog.FindModel(registration.Model) == nil &&
-			(l.mustDelayNewIDs() || checkIDLead(l.catalog, change.Time, getNextModelID(l.catalog, change)) != nil) {
+		if l.catalog.FindModel(registration.Model) == nil && (l.mustDelayNewIDs() ||
+			checkIDLead(l.catalog, l.getEarliestResumeTime(change), getNextModelID(l.catalog, change)) != nil) {
 			continue // The shard may have bills with the next model ID. The worker's next heartbeat registers again.
 		}
 		model := ensureModel(l.catalog, change, registration.Model)
