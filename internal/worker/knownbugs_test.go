@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
@@ -30,5 +31,16 @@ func TestDrainedWorkerDoesNotWaitForAnotherWorkersLegacyResults(t *testing.T) {
 		defer cancel()
 		other.waitForClients(ctx, false, func() bool { return false })
 		require.NoError(t, ctx.Err(), reason)
+	})
+}
+
+func TestStandbyWithoutAGuardDelaysNoExpiry(t *testing.T) {
+	const reason = "the lock of a process without results keeps missing results unavailable"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		directory := t.TempDir()
+		owner := loadAgent(t, directory, "cluster", "w")
+		loadAgent(t, directory, "cluster", "w")
+		owner.loadResultsAfterTakeover([]protocol.Lease{{State: protocol.LeaseGranted}})
+		require.False(t, owner.host.MayLackResults, reason)
 	})
 }

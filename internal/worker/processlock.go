@@ -21,6 +21,7 @@ func acquireProcessLock(prefix string) (processLock, error) {
 	if err != nil {
 		return processLock{}, err
 	}
+	_ = file.Chmod(0o644) // The next process may have another user. Some file systems have no modes.
 	path := newUniquePath(prefix)
 	if err = syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err == nil {
 		err = os.Rename(file.Name(), path)

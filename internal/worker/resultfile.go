@@ -163,7 +163,7 @@ func (a *agent) readResultFile(path string) ([]core.UnfetchedResult, error) {
 	return results, nil
 }
 
-// saveResults writes the unfetched results to the data directory, and then removes the file of its previous call.
+// saveResults writes the unfetched results to the data directory, and then removes their earlier copies.
 func (a *agent) saveResults() error {
 	var results []core.UnfetchedResult
 	a.Update(func(now protocol.Time, host *core.Host) { results = host.ListUnfetchedResults(now) })
@@ -172,10 +172,13 @@ func (a *agent) saveResults() error {
 		return err
 	}
 	a.takeover.mutex.Lock()
-	previousPath := a.takeover.savedPath
+	previousPaths := append([]string{a.takeover.savedPath}, a.takeover.copiedPaths...)
 	a.takeover.savedPath = path
+	for _, result := range results {
+		a.takeover.markSaved(result)
+	}
 	a.takeover.mutex.Unlock()
-	return removeResultFile(previousPath)
+	return removeResultFiles(previousPaths)
 }
 
 // saveFetchedResults writes the cache to the data directory, and returns the results if it cannot.
@@ -211,7 +214,7 @@ func (a *agent) readNewResultFiles(prefix string) (paths []string, results []cor
 	if paths, err = listPaths(prefix); err != nil {
 		return nil, nil, err
 	}
-	paths = slices.DeleteFunc(paths, func(path string) bool { return slices.Contains(a.takeover.loadedPaths, path) })
+	paths = slices.DeleteFunc(paths, a.takeover.isKnownPath)
 	for _, path := range paths {
 		fileResults, err := a.readResultFile(path)
 		if err != nil {
@@ -243,14 +246,15 @@ func (a *agent) loadResultsLocked(includesLegacy bool) error {
 		legacy[index].IsLegacy = true
 	}
 	unfetched = append(legacy, unfetched...)
-	a.Update(func(now protocol.Time, host *core.Host) {
-		for index := range unfetched {
-			host.RestoreResult(&unfetched[index])
-		}
-		host.RestoreFetchedResults(now, fetched)
-	})
+	if a.takeover.loadsWithoutRemoval { // A process that starts meanwhile rewrites the files, with results fetched since.
+		unfetched = slices.DeleteFunc(unfetched, a.takeover.markSaved)
+	}
+	a.restoreResults(unfetched, fetched)
 	// A failed start must leave the unfetched results, so their files are removed last.
 	a.takeover.loadedPaths = slices.Concat(a.takeover.loadedPaths, fetchedPaths, unfetchedPaths)
+	if a.takeover.loadsWithoutRemoval {
+		return nil
+	}
 	if err := removeResultFiles(fetchedPaths); err != nil {
 		return err
 	}
@@ -264,6 +268,16 @@ func (a *agent) loadResultsLocked(includesLegacy bool) error {
 	}
 	a.takeover.loadedPaths = nil
 	return nil
+}
+
+// restoreResults holds the agent's mutex for one result at a time, because jobs and heartbeats wait for it.
+func (a *agent) restoreResults(unfetched, fetched []core.UnfetchedResult) {
+	for index := range unfetched {
+		a.Update(func(_ protocol.Time, host *core.Host) { host.RestoreResult(&unfetched[index]) })
+	}
+	for chunk := range slices.Chunk(fetched, 1) {
+		a.Update(func(now protocol.Time, host *core.Host) { host.RestoreFetchedResults(now, chunk) })
+	}
 }
 
 func removeResultFiles(paths []string) error {

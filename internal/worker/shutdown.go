@@ -45,6 +45,8 @@ func (a *agent) shutDown(ctx context.Context) {
 			logger.Error("cannot save the unfetched results", "error", err)
 		} else if !isDrained {
 			return
+		} else {
+			a.takeover.enableLoadingWithoutRemoval()
 		}
 	}
 	logger.Info("waiting until every result is fetched or expired; " +
@@ -54,7 +56,12 @@ func (a *agent) shutDown(ctx context.Context) {
 	} else if hasResults {
 		logger.Error("no client can fetch the unfetched results, and they are not saved in --data-dir; dropping them")
 	} else if a.config.DataDirectory != "" && ctx.Err() == nil {
-		if err := a.saveResults(); err != nil { // No result remains, so it only removes the file.
+		a.takeover.disableLoading()
+		err := a.saveResults() // No result remains, so it only removes the file.
+		if err == nil {
+			err = a.takeover.removeLoadedFiles()
+		}
+		if err != nil {
 			logger.Error("cannot remove the saved results", "error", err)
 		}
 	}
@@ -88,7 +95,8 @@ func (a *agent) waitForClients(ctx context.Context, isSaved bool, isOverdue func
 	start := time.Now()
 	a.Update(func(protocol.Time, *core.Host) { a.retention.outageTime = 0 })
 	a.waitForGateways(ctx, func(now protocol.Time, host *core.Host) bool {
-		if !host.HasRetainedOutput() || isOverdue() && !host.HasUnfetchedResult() {
+		awaitsTransfer := isSaved && host.MayLackResults && a.takeover.hasName.Load()
+		if !host.HasRetainedOutput() && !awaitsTransfer || isOverdue() && !host.HasUnfetchedResult() {
 			return true
 		}
 		hasResults = isSaved && a.isFullStopLocked(start) &&

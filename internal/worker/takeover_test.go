@@ -1,9 +1,12 @@
 package worker
 
 import (
+	"context"
 	"net/http"
 	"os"
+	"runtime"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -200,4 +203,110 @@ func TestLoadIsRepeatedAfterAnError(t *testing.T) {
 	replacement.loadPredecessorResults()
 	require.True(t, replacement.host.HasUnfetchedResult())
 	require.False(t, replacement.host.MayLackResults)
+}
+
+func TestLargeLoadReleasesTheAgentsMutex(t *testing.T) {
+	const resultCount = 50_000
+	next := loadAgent(t, t.TempDir(), "cluster", "w")
+	results := make([]core.UnfetchedResult, resultCount)
+	template := newSavedResult(strings.Repeat("x", 1024))
+	for index := range results {
+		template.Key.Ticket++
+		results[index] = template
+	}
+	var loading sync.WaitGroup
+	defer loading.Wait()
+	deadline := time.Now().Add(testTimeout)
+	for firstCount := resultCount; firstCount == resultCount; { // This goroutine may get no CPU time during a load.
+		next.host.RemoveResults()
+		_, err := next.writeResultFile(next.files.unfetched, unfetchedLogMessage, results)
+		require.NoError(t, err)
+		loading.Go(next.loadResultsDuringTakeover)
+		for firstCount = 0; firstCount == 0; runtime.Gosched() {
+			require.True(t, time.Now().Before(deadline), "no Update ran during a load")
+			next.Update(func(_ protocol.Time, host *core.Host) { firstCount = len(host.ListUnfetchedResults(0)) })
+		}
+		loading.Wait()
+		require.Len(t, next.host.ListUnfetchedResults(0), resultCount)
+	}
+}
+
+func TestDrainedReplacementServesTheResultsOfAPausedPredecessor(t *testing.T) {
+	directory := t.TempDir()
+	superseded, replacement := loadAgent(t, directory, "cluster", "w"), loadAgent(t, directory, "cluster", "w")
+	result := newSavedResult("superseded")
+	superseded.host.RestoreResult(&result)
+	replacement.config.ResumesShutdown = true // It is drained.
+	replacement.loadResultsAfterTakeover([]protocol.Lease{{State: protocol.LeaseGranted}})
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	var stopping sync.WaitGroup
+	defer stopping.Wait()
+	defer cancel()
+	stopping.Go(func() { replacement.shutDown(ctx) })
+	require.Eventually(t, func() bool {
+		replacement.takeover.mutex.Lock()
+		defer replacement.takeover.mutex.Unlock()
+		return replacement.takeover.isLoadingDisabled
+	}, testTimeout, time.Millisecond)
+	require.Never(t, func() (isExiting bool) {
+		replacement.Update(func(_ protocol.Time, host *core.Host) { isExiting = host.RefusesTransfers })
+		return isExiting
+	}, 3*maxTimerInterval, time.Millisecond)
+
+	superseded.loadResultsAfterTakeover([]protocol.Lease{{State: protocol.LeaseNameInUse}})
+	require.Eventually(t, func() (isLoaded bool) {
+		replacement.loadPredecessorResults()
+		replacement.Update(func(_ protocol.Time, host *core.Host) { isLoaded = host.HasUnfetchedResult() })
+		return isLoaded
+	}, testTimeout, time.Millisecond)
+	paths, err := listPaths(replacement.files.unfetched)
+	require.NoError(t, err)
+	require.Len(t, paths, 1, "the result survives a SIGKILL")
+
+	replacement.Update(func(_ protocol.Time, host *core.Host) { host.RemoveResults() })
+	stopping.Wait()
+	require.NoError(t, ctx.Err())
+	require.NoFileExists(t, paths[0])
+}
+
+func TestProcessesThatSplitTheNamesBothHaveTheResults(t *testing.T) {
+	directory := t.TempDir()
+	first, replacement := loadAgent(t, directory, "cluster", "w"), loadAgent(t, directory, "cluster", "w")
+	result := newSavedResult("body")
+	first.host.RestoreResult(&result)
+	replacement.loadResultsAfterTakeover([]protocol.Lease{{State: protocol.LeaseGranted}})
+	exchangeResults := func(state protocol.LeaseState) {
+		first.loadResultsAfterTakeover([]protocol.Lease{{State: protocol.LeaseNameInUse}, {State: state}})
+		for _, process := range []*agent{first, first, replacement} {
+			process.loadPredecessorResults()
+		}
+	}
+	exchangeResults(protocol.LeasePending)
+	exchangeResults(protocol.LeaseGranted)
+	require.True(t, first.host.HasUnfetchedResult())
+	require.True(t, replacement.host.HasUnfetchedResult())
+	replacement.host.RemoveResults()
+	exchangeResults(protocol.LeaseGranted)
+	require.False(t, replacement.host.HasUnfetchedResult(), "the results are copied once")
+}
+
+func TestDrainedProcessDoesNotReloadItsFetchedResults(t *testing.T) {
+	directory := t.TempDir()
+	drained, result := loadAgent(t, directory, "cluster", "w"), newSavedResult("body")
+	drained.loadResultsAfterTakeover([]protocol.Lease{{State: protocol.LeaseGranted}})
+	drained.host.RestoreResult(&result)
+	drained.takeover.disableLoading()
+	require.NoError(t, drained.saveResults())
+	drained.takeover.enableLoadingWithoutRemoval()
+	drained.host.RemoveResults()
+	loadAgent(t, directory, "cluster", "w").loadResultsAfterTakeover([]protocol.Lease{{State: protocol.LeaseNameInUse}})
+	drained.loadPredecessorResults()
+	require.False(t, drained.host.HasRetainedOutput())
+	require.False(t, drained.host.MayLackResults)
+}
+
+func TestProcessOfAnotherUserCanProbeTheLock(t *testing.T) {
+	info, err := os.Stat(loadAgent(t, t.TempDir(), "cluster", "w").takeover.lock.path)
+	require.NoError(t, err)
+	require.EqualValues(t, 0o444, info.Mode()&0o444)
 }
