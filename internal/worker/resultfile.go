@@ -83,8 +83,28 @@ func listPaths(prefix string) (paths []string, err error) {
 	return paths, nil
 }
 
+// maxUnsyncedBytes bounds one fsync of a result file, which delays the commits of a guard on the same disk.
+const maxUnsyncedBytes = 16 << 20
+
+// syncingWriter syncs destination after each maxUnsyncedBytes, if it is a file.
+type syncingWriter struct {
+	destination   io.Writer
+	unsyncedBytes int
+}
+
+func (w *syncingWriter) Write(data []byte) (int, error) {
+	count, err := w.destination.Write(data)
+	w.unsyncedBytes += count
+	file, isFile := w.destination.(interface{ Sync() error })
+	if err != nil || !isFile || w.unsyncedBytes < maxUnsyncedBytes {
+		return count, err
+	}
+	w.unsyncedBytes = 0
+	return count, file.Sync()
+}
+
 func writeResults(destination io.Writer, results []core.UnfetchedResult) error {
-	buffered := bufio.NewWriter(destination)
+	buffered := bufio.NewWriter(&syncingWriter{destination: destination})
 	framed, err := gzip.NewWriterLevel(buffered, gzip.NoCompression)
 	if err != nil {
 		return err

@@ -310,3 +310,19 @@ func TestProcessOfAnotherUserCanProbeTheLock(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 0o444, info.Mode()&0o444)
 }
+
+// syncCounter is a file that discards its data.
+type syncCounter struct{ count int }
+
+func (s *syncCounter) Write(data []byte) (int, error) { return len(data), nil }
+
+func (s *syncCounter) Sync() error {
+	s.count++
+	return nil
+}
+
+func TestLargeResultFileIsSyncedInParts(t *testing.T) {
+	result, file := newSavedResult(strings.Repeat("x", maxUnsyncedBytes*5/4)), &syncCounter{}
+	require.NoError(t, writeResults(file, []core.UnfetchedResult{result, result}))
+	require.Equal(t, 2, file.count)
+}
