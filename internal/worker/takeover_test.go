@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -242,16 +243,14 @@ func TestDrainedReplacementServesTheResultsOfAPausedPredecessor(t *testing.T) {
 	var stopping sync.WaitGroup
 	defer stopping.Wait()
 	defer cancel()
-	stopping.Go(func() { replacement.shutDown(ctx) })
+	var hasExited atomic.Bool
+	stopping.Go(func() { replacement.shutDown(ctx); hasExited.Store(true) })
 	require.Eventually(t, func() bool {
 		replacement.takeover.mutex.Lock()
 		defer replacement.takeover.mutex.Unlock()
 		return replacement.takeover.isLoadingDisabled
 	}, testTimeout, time.Millisecond)
-	require.Never(t, func() (isExiting bool) {
-		replacement.Update(func(_ protocol.Time, host *core.Host) { isExiting = host.RefusesTransfers })
-		return isExiting
-	}, 3*maxTimerInterval, time.Millisecond)
+	require.Never(t, hasExited.Load, 5*maxTimerInterval, time.Millisecond)
 
 	superseded.loadResultsAfterTakeover([]protocol.Lease{{State: protocol.LeaseNameInUse}})
 	require.Eventually(t, func() (isLoaded bool) {
