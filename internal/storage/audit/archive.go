@@ -44,6 +44,16 @@ func readIdentity(directory, name string) (identity clusterIdentity, err error) 
 // checkArchive returns the hosted groups of a data directory, unless the archive holds another cluster or history in
 // any of them. It precedes every write, so that no group of such an archive is extended or pruned.
 func checkArchive(ctx context.Context, dataDirectory, archiveDirectory string) ([]uint32, error) {
+	return checkArchiveWith(ctx, dataDirectory, archiveDirectory, func(name string) (bool, error) {
+		return wal.CheckArchive(filepath.Join(dataDirectory, name), filepath.Join(archiveDirectory, name))
+	})
+}
+
+func checkArchiveWith(
+	ctx context.Context,
+	dataDirectory, archiveDirectory string,
+	checkGroup func(name string) (isArchived bool, err error),
+) ([]uint32, error) {
 	dataIdentity, dataError := readIdentity(dataDirectory, dataIdentityName)
 	archiveIdentity, archiveError := readIdentity(archiveDirectory, archiveIdentityName)
 	if err := errors.Join(dataError, archiveError); err != nil {
@@ -60,7 +70,7 @@ func checkArchive(ctx context.Context, dataDirectory, archiveDirectory string) (
 	}
 	for _, group := range groups {
 		name := protocol.GetGroupName(group)
-		isArchived, err := wal.CheckArchive(filepath.Join(dataDirectory, name), filepath.Join(archiveDirectory, name))
+		isArchived, err := checkGroup(name)
 		if err == nil && isArchived && group == protocol.ControlGroup {
 			_, err = listControlAfterGaps(ctx, dataDirectory, archiveDirectory) // compares the unsealed entries
 		}
@@ -129,7 +139,10 @@ func ArchivePruned(
 		return 0, err
 	}
 	defer func() { err = errors.Join(err, lock.Close()) }()
-	groups, err := checkArchive(ctx, dataDirectory, archiveDirectory)
+	groups, err := checkArchiveWith(ctx, dataDirectory, archiveDirectory, func(name string) (bool, error) {
+		return wal.CheckPartialArchive(
+			filepath.Join(dataDirectory, name), filepath.Join(oldDirectory, name), filepath.Join(archiveDirectory, name))
+	})
 	if err != nil {
 		return 0, err
 	}

@@ -198,3 +198,25 @@ func TestPeriodsAfterAMissingSegmentStayReadable(t *testing.T) {
 	require.NoError(t, err)
 	require.ErrorContains(t, results.Err(), "are missing before")
 }
+
+func TestArchivePrunedResumesAnInterruptedCopy(t *testing.T) {
+	data, oldArchive, newArchive := t.TempDir(), t.TempDir(), t.TempDir()
+	newLoadedHistory(t).Write(t, data, segmentBytes)
+	_, err := audit.Archive(t.Context(), data, oldArchive)
+	require.NoError(t, err)
+	removedCount, err := audit.Prune(t.Context(), data, oldArchive)
+	require.NoError(t, err)
+	paths, err := filepath.Glob(filepath.Join(oldArchive, "shard-0", "sealed", "*.seg"))
+	require.NoError(t, err)
+	segment, err := os.ReadFile(paths[2])
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(paths[2]))
+	require.NoError(t, os.WriteFile(paths[2], segment[:len(segment)-1], 0o600))
+	_, err = audit.ArchivePruned(t.Context(), data, oldArchive, newArchive)
+	require.ErrorIs(t, err, wal.ErrCorrupt)
+
+	require.NoError(t, os.WriteFile(paths[2], segment, 0o600))
+	copiedCount, err := audit.ArchivePruned(t.Context(), data, oldArchive, newArchive)
+	require.NoError(t, err)
+	require.Equal(t, removedCount-2, copiedCount)
+}

@@ -18,6 +18,9 @@ import (
 var ErrOtherHistory = newCorruptionError("the archive is of another cluster, or of a history that a restore has " +
 	"replaced (continue in a new one: audit archive --to NEW --copy-from OLD)")
 
+var errPartialArchive = errors.New("the archive ends within the pruned history " +
+	"(complete it: audit archive --copy-from OLD)")
+
 // Archive copies the sealed segments that archiveDirectory lacks from a replication directory, without
 // creating a gap other than one that the directory records as lost. Each copy is read back and verified, and must
 // continue the archive's hash chain. Any replica of the group can continue an archive. The archive holds one group.
@@ -253,6 +256,16 @@ func CheckArchive(sourceDirectory, archiveDirectory string) (exists bool, err er
 	return compareChains(source, archive)
 }
 
+// CheckPartialArchive is like CheckArchive, but compares an archive that ends within the source's pruned history,
+// as after an interrupted ArchivePruned, with oldDirectory. ArchivePruned compares that with the source.
+func CheckPartialArchive(sourceDirectory, oldDirectory, archiveDirectory string) (exists bool, err error) {
+	exists, err = CheckArchive(sourceDirectory, archiveDirectory)
+	if errors.Is(err, errPartialArchive) {
+		return CheckArchive(oldDirectory, archiveDirectory)
+	}
+	return exists, err
+}
+
 // compareChains compares both hash chains at the earlier head, which covers every entry before it.
 func compareChains(source, archive directory) (exists bool, err error) {
 	archiveHead, err := archive.readCheckpoint(headName)
@@ -278,6 +291,11 @@ func compareChains(source, archive directory) (exists bool, err error) {
 			expected, shorterError = shorter.findCheckpoint(lost[position].FirstIndex - 1)
 			checkpoint, err = longer.findCheckpoint(lost[position].FirstIndex - 1)
 			err = errors.Join(err, shorterError)
+		}
+	}
+	if errors.Is(err, ErrCorrupt) {
+		if pruned, prunedError := source.readPruned(); prunedError == nil && archiveHead.Index < pruned.Index {
+			return true, fmt.Errorf("%w: %w", errPartialArchive, err)
 		}
 	}
 	if err == nil && (checkpoint != expected || sourceHead.Group != archiveHead.Group) {

@@ -97,3 +97,32 @@ func TestPrunedRangeAfterAnAbandonedReplicaIsNoDamage(t *testing.T) {
 	_, err = Verify(t.Context(), abandoned.path, current.path)
 	require.ErrorContains(t, err, "entries 1 to 5 are missing")
 }
+
+func TestGapDoesNotHideARestoredHistory(t *testing.T) {
+	restored := createSealedStore(t, 9)
+	batch := buildBatch(10, 100)
+	batch.Entries[0].Term, batch.State.Term = 2, 2
+	require.NoError(t, restored.Append(t.Context(), batch))
+	_, err := restored.Seal(t.Context(), restored.getHead(), append(buildEntries(6, 9), batch.Entries...))
+	require.NoError(t, err)
+	restoredArchive := t.TempDir()
+	_, err = Archive(t.Context(), restored.path, restoredArchive)
+	require.NoError(t, err)
+
+	lost := createSealedStore(t, 22)
+	sealUntil(t, lost, 15)
+	pruneToNewArchive(t, lost)
+	sealUntil(t, lost, 20)
+	lostArchive := t.TempDir()
+	_, err = Archive(t.Context(), lost.path, lostArchive)
+	require.NoError(t, err)
+
+	for _, restoredPath := range []string{restored.path, restoredArchive} {
+		for _, lostPath := range []string{lost.path, lostArchive} {
+			_, err = OpenReaderAfterGaps(restoredPath, lostPath)
+			require.ErrorIs(t, err, ErrOtherHistory)
+			_, err = Verify(t.Context(), lostPath, restoredPath)
+			require.ErrorIs(t, err, ErrCorrupt)
+		}
+	}
+}

@@ -107,6 +107,7 @@ type source struct {
 	hot      *hotReplay
 	head     checkpointFile
 	pruned   Checkpoint
+	snapshot EntryID // the last entry of a snapshot, or zero
 	segments []Segment
 	anchors  []Checkpoint // further values that the chain must pass through
 }
@@ -136,6 +137,7 @@ func readSource(d directory) (result source, err error) {
 		// The history does not depend on a snapshot, so only Verify reports a corrupt one.
 		if d.readHeader(snapshots[0], magicSnapshot, &info) == nil {
 			result.anchors = append(result.anchors, info.Checkpoint)
+			result.snapshot = EntryID{Term: info.Term, Index: info.Index}
 		}
 	}
 	if result.head, err = d.readCheckpoint(headName); errors.Is(err, fs.ErrNotExist) {
@@ -249,11 +251,14 @@ func mergeDirectories(fileSystem vfs.FS, paths []string, policy gapPolicy) (*Rea
 	if len(paths) == 0 {
 		return nil, errors.New("no directory to read")
 	}
-	listings, err := readSources(fileSystem, paths)
+	allListings, err := readSources(fileSystem, paths)
 	if err != nil {
 		return nil, err
 	}
-	listings, disjointPaths := removeDisjointReplicas(listings)
+	listings, disjointPaths := removeDisjointReplicas(allListings)
+	if err := checkTermOrder(allListings, policy == skipGaps || len(disjointPaths) > 0); err != nil {
+		return nil, err
+	}
 	last := &listings[len(listings)-1]
 	reader := &Reader{Group: last.head.Group, Start: last.getStart(), gapPolicy: policy, disjointPaths: disjointPaths}
 	oldestPruned := last.pruned.Index
