@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/audit"
@@ -50,6 +51,8 @@ func checkCatalogConflict(source, current *catalog.Catalog, shard protocol.Shard
 			return fmt.Errorf("tenant ID %d is both %q and %q", tenant.ID, tenant.Name, other.Name)
 		case other.Shard != tenant.Shard || !current.HasOwner(other, shard, catalog.OwnerExpired):
 			return fmt.Errorf("tenant %q is on different shards", tenant.Name)
+		case !slices.EqualFunc(source.ListOwners(&tenant), current.ListOwners(other), isSameOwner):
+			return fmt.Errorf("tenant %q has different moves", tenant.Name)
 		}
 	}
 	for _, model := range source.Models {
@@ -58,4 +61,9 @@ func checkCatalogConflict(source, current *catalog.Catalog, shard protocol.Shard
 		}
 	}
 	return nil
+}
+
+// isSameOwner ignores State, because an owner expires without a move.
+func isSameOwner(a, b catalog.Owner) bool {
+	return a.Sequence == b.Sequence && a.Shard == b.Shard && a.LastWindow == b.LastWindow
 }

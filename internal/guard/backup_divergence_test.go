@@ -29,3 +29,15 @@ func TestOnlyAReusedIDOrAMoveIsACatalogConflict(t *testing.T) {
 	current := &catalog.Catalog{Models: []catalog.Model{{ID: 1, Name: "other"}}}
 	require.ErrorContains(t, checkCatalogConflict(source, current, 1), "model ID 1 is both")
 }
+
+func TestMoveAwayAndBackIsACatalogConflict(t *testing.T) {
+	tenants := []catalog.Tenant{{ID: 1, Name: "first"}}
+	buildMoved := func(state catalog.OwnerState) *catalog.Catalog {
+		return &catalog.Catalog{Tenants: tenants, Ownerships: catalog.Ownerships{
+			{Tenant: 1, Owners: []catalog.Owner{{Sequence: 1, Shard: 1, State: state}, {Sequence: 2}}},
+		}}
+	}
+	moved := buildMoved(catalog.OwnerSealed)
+	require.ErrorContains(t, checkCatalogConflict(&catalog.Catalog{Tenants: tenants}, moved, 0), "different moves")
+	require.NoError(t, checkCatalogConflict(moved, buildMoved(catalog.OwnerExpired), 0))
+}
