@@ -17,10 +17,11 @@
 | Second series: before | 3 of 8 | 3.15 to 4.54 |
 | Both changes | 6 of 7 | 2.94 to 3.20 |
 
-## Two other faults of the tests
+## Two other failures
 
 - The remaining failure is of another rule. A ticket was assigned to a paused worker, started when that resumed 2.3 s later, and completed after 3.2 s more.
-  `checkResolution` never counted a resumed worker as live, although P4 exempts a ticket that runs on one. It now does if the execution starts after the fault and within the 5 s.
+  `checkResolution` never counted a resumed worker as live, although P4 exempts a ticket that runs on one. Such an execution now extends the bound to its own end. An independent reviewer (a model) checked these changes.
 - `TestTenantsMoveWhileLeadersFail` missed floors once. Alone it uses about 85% of two cores, and `test/faults` runs three clusters at once. Its guards suspected
   healthy leaders repeatedly before any kill, as in the known issue of guards that lack CPU time. Beside two other scenarios it passed 5 of 5 runs.
-  1f7e783 passed 3 of 4, and missed the same tenant's floor in the other. On two cores, the unchanged scenario now runs alone.
+  1f7e783 passed 3 of 4, and missed the same tenant's floor in the other. `TestSlowLeaderIsReplaced` missed floors in that run too.
+  These are real violations of P1, consistent with `TestOverloadedShardKeepsItsFloors`, and are not fixed. The test is unchanged.

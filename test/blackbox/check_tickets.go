@@ -238,16 +238,23 @@ func (c *checker) checkResolution(t *ticket, h *history) {
 			continue
 		}
 		for _, e := range h.executions {
-			// A worker that starts an execution after its fault has ended is live again.
-			isRunningOnLiveWorker := (!slices.Contains(f.nodes, e.Worker) || e.Start.After(f.undo)) &&
+			isRunningOnLiveWorker := !slices.Contains(f.nodes, e.Worker) &&
 				(!isWorkerLost || e.Start.Before(start.Add(resolutionBound)))
 			if isRunningOnLiveWorker && e.End.After(start) {
 				start = e.End
 			}
 		}
+		deadline := start.Add(resolutionBound)
+		for _, e := range h.executions {
+			// A worker that starts an execution after f.undo is live again. The ticket is exempt only until e.End.
+			if slices.Contains(f.nodes, e.Worker) && e.Start.After(f.undo) && e.Start.Before(deadline) &&
+				e.End.After(deadline) {
+				deadline = e.End
+			}
+		}
 		c.expect(
 			"P4 a ticket ends within 5 s of losing its gateway or worker",
-			t.outcome.Time.Sub(start) <= resolutionBound+c.Plan.Tolerance,
+			t.outcome.Time.Sub(deadline) <= c.Plan.Tolerance,
 			t.admit,
 			t.outcome,
 			c.describeTime(start),

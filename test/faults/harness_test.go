@@ -53,11 +53,6 @@ func runScenario(t *testing.T, name string) *scenarioRun {
 // runScenarioFile runs a scenario beside other tests, and asserts that P1 to P6 and P9 hold.
 func runScenarioFile(t *testing.T, path string) *scenarioRun {
 	t.Parallel()
-	return checkScenarioFile(t, path)
-}
-
-// checkScenarioFile is runScenarioFile without t.Parallel.
-func checkScenarioFile(t *testing.T, path string) *scenarioRun {
 	run := runBench(t, path)
 	for _, promise := range run.Promises {
 		switch promise.ID {

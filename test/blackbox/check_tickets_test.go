@@ -1,0 +1,39 @@
+package blackbox
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// The worker is paused from 0 to 2300 ms.
+func TestResolutionOnAResumedWorker(t *testing.T) {
+	getTime := func(offsetMs int64) time.Time { return time.UnixMilli(1_000_000 + offsetMs) }
+	for name, testCase := range map[string]struct {
+		startMs, endMs, outcomeMs int64
+		expectedViolationCount    int
+	}{
+		"outcome at the end of a long execution": {2400, 5600, 5610, 0},
+		"open after a short execution":           {2400, 2500, 7900, 1},
+		"open after a long execution":            {2400, 5600, 10_000, 1},
+		"execution starts after resolutionBound": {5100, 6000, 6010, 1},
+		"execution starts during the fault":      {100, 6000, 6010, 1},
+	} {
+		c := &checker{
+			Record: &Record{Plan: Plan{Tolerance: 500 * time.Millisecond}},
+			Result: Result{Rules: map[string]*Rule{}},
+			faults: faultList{
+				{kind: "pause", nodes: []string{"long-1"}, begin: getTime(0), effective: getTime(0), undo: getTime(2300)},
+			},
+		}
+		c.checkResolution(&ticket{
+			admit:       &AuditRecord{Time: getTime(0)},
+			assignments: []*AuditRecord{{Time: getTime(0), Worker: "long-1"}},
+			outcome:     &AuditRecord{Time: getTime(testCase.outcomeMs)},
+		}, &history{executions: []*Execution{
+			{Worker: "long-1", Start: getTime(testCase.startMs), End: getTime(testCase.endMs)},
+		}})
+		assert.Len(t, c.GetViolatedRules(), testCase.expectedViolationCount, name)
+	}
+}
