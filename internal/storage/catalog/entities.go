@@ -219,7 +219,6 @@ type Worker struct {
 	// Predecessors, oldest first, are the earlier registrations of this name whose results the worker may have.
 	Predecessors []Predecessor
 	// RemotePredecessor is the last registration before the address changed, or zero. Its process may still run.
-	// Its ResultExpiry is that of the last such registration that was not stopping, and applies to all up to its ID.
 	RemotePredecessor Predecessor
 }
 

@@ -90,10 +90,7 @@ func (w *Worker) Succeed(previous *Worker, elapsed, requestIDRetention time.Dura
 	w.Predecessors = w.Predecessors[max(len(w.Predecessors)-maxPredecessors, 0):]
 	w.RemotePredecessor = previous.RemotePredecessor
 	if w.Address != previous.Address {
-		w.RemotePredecessor.ID = previous.ID
-		if previous.Health != protocol.WorkerStopping {
-			w.RemotePredecessor.ResultExpiry = expiry
-		}
+		w.RemotePredecessor = Predecessor{ID: previous.ID, ResultExpiry: expiry}
 	}
 }
 
@@ -127,9 +124,5 @@ func (c *Catalog) IsSuccessorUnknown(id protocol.WorkerID) bool {
 // MayHaveRemoteResults reports whether a process at another address than the successor of id may retain its results.
 func (c *Catalog) MayHaveRemoteResults(id protocol.WorkerID) bool {
 	worker := c.FindWorkerOrSuccessor(id)
-	if worker == nil || id > worker.RemotePredecessor.ID {
-		return false
-	}
-	isRetained := func(earlier Predecessor) bool { return earlier.ID == id && c.Elapsed <= earlier.ResultExpiry }
-	return c.Elapsed <= worker.RemotePredecessor.ResultExpiry || slices.ContainsFunc(worker.Predecessors, isRetained)
+	return worker != nil && id <= worker.RemotePredecessor.ID && c.Elapsed <= worker.RemotePredecessor.ResultExpiry
 }

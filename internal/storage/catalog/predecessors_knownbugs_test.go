@@ -9,10 +9,9 @@ import (
 	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
-// The catalog is the same if an outage paused the retention for the whole lifetime of worker 2.
-func TestStoppingRemoteWorkerMayHaveResultsThatAnOutageRetained(t *testing.T) {
-	const reason = "the replacement's answer is final, although the stopping process may have the result"
+func TestGracefulRestartRenewsNoWaitForEarlierRegistrations(t *testing.T) {
+	const reason = "the expired results of worker 1 are unavailable again"
 	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		require.True(t, buildReplacedWorker(protocol.WorkerStopping).MayHaveRemoteResults(1), reason)
+		require.False(t, buildReplacedWorker(protocol.WorkerStopping).MayHaveRemoteResults(1), reason)
 	})
 }

@@ -88,9 +88,10 @@ func buildReplacedWorker(lastHealth protocol.WorkerHealth) *catalog.Catalog {
 	return &catalog.Catalog{Elapsed: time.Hour, Workers: workers[2:]}
 }
 
-func TestGracefulRestartRenewsNoWaitForEarlierRegistrations(t *testing.T) {
+// An outage may have paused the retention for the whole lifetime of worker 2.
+func TestStoppingRemoteWorkerMayHaveResultsThatAnOutageRetained(t *testing.T) {
 	state := buildReplacedWorker(protocol.WorkerStopping)
-	require.False(t, state.MayHaveRemoteResults(1))
+	require.True(t, state.MayHaveRemoteResults(1))
 	require.True(t, state.MayHaveRemoteResults(2))
 	require.False(t, state.MayHaveRemoteResults(3))
 	require.True(t, buildReplacedWorker(protocol.WorkerHealthy).MayHaveRemoteResults(1), "worker 2 may be paused")
