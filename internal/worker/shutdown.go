@@ -71,11 +71,13 @@ func (a *agent) shutDown(ctx context.Context) {
 // anyway, it also waits until its completions are committed, because an exit would fail their tickets, and until
 // its withdrawal is committed, because only that answer rules out a drain.
 func (a *agent) saveAndWaitForCommits(ctx context.Context, isOverdue func() bool) error {
-	start, isCommitPending := time.Now(), false
+	start, isCommitPending, awaitsDrainState := time.Now(), false, false
 	mayExit := func(now protocol.Time, host *core.Host) bool {
 		skipsWait := isOverdue() || a.isDrainedLocked(host)
+		// Once a gateway has shown that the cluster runs, a later loss of that gateway does not end the wait.
+		awaitsDrainState = (awaitsDrainState || a.retention.latest.HasAllShards) && needsDrainState(host)
 		isCommitPending = !skipsWait &&
-			(host.HasUnconfirmedCompletion(a.commits.getCommittedBefore) || a.needsDrainStateLocked(host))
+			(host.HasUnconfirmedCompletion(a.commits.getCommittedBefore) || awaitsDrainState)
 		return skipsWait || !isCommitPending && !host.HasActiveReader(now)
 	}
 	a.waitForGateways(ctx, func(now protocol.Time, host *core.Host) bool {
@@ -144,9 +146,9 @@ func (a *agent) isDrainedLocked(host *core.Host) bool {
 	return a.config.ResumesShutdown || isAnyWorkerDrained(host)
 }
 
-// needsDrainStateLocked reports whether the worker may have missed a drain while clients can still fetch its results.
-func (a *agent) needsDrainStateLocked(host *core.Host) bool {
-	return a.retention.latest.HasAllShards && host.HasUnfetchedResult() &&
+// needsDrainState reports whether a worker with unfetched results may have missed a drain.
+func needsDrainState(host *core.Host) bool {
+	return host.HasUnfetchedResult() &&
 		slices.ContainsFunc(host.GetWorkers(), func(worker *core.Worker) bool {
 			lease := worker.Lease
 			return lease.Health != protocol.WorkerStopping &&

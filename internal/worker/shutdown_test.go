@@ -168,6 +168,8 @@ func TestStoppingWorkerWaitsForItsDrainStateWhileClientsCanFetch(t *testing.T) {
 	guards.updateState(func() { guards.silent[0] = true })
 	terminate()
 	require.Never(t, func() bool { return len(exited) > 0 }, 3*withdrawalTimeout, shutdownPollInterval)
+	gateway.Close() // The loss of one link does not show that the cluster has stopped.
+	require.Never(t, func() bool { return len(exited) > 0 }, 3*availabilityTimeout, shutdownPollInterval)
 	guards.updateState(func() { guards.silent[0] = false })
 	require.NoError(t, <-exited)
 	requireOneResultFile(t, resultPath)
