@@ -11,12 +11,14 @@ import (
 
 // Linux stores a POSIX ACL as a header and entries, each with a 16-bit tag, 16-bit permissions and a 32-bit ID.
 const (
-	aclAttribute      = "system.posix_acl_access"
-	maxACLBytes       = 64 << 10
-	aclHeaderBytes    = 4
-	aclEntryBytes     = 8
-	aclTagOther       = 0x20
-	aclAllPermissions = 0o7
+	aclAttribute        = "system.posix_acl_access"
+	defaultACLAttribute = "system.posix_acl_default"
+	aclTagMask          = 0x10
+	maxACLBytes         = 64 << 10
+	aclHeaderBytes      = 4
+	aclEntryBytes       = 8
+	aclTagOther         = 0x20
+	aclAllPermissions   = 0o7
 )
 
 // inheritACL copies the ACL of directory, if any, to the new file at descriptor, with permissions only for its writers.
@@ -43,6 +45,24 @@ func inheritACL(descriptor int, directory string) error {
 		}
 	}
 	return os.NewSyscallError("fsetxattr", unix.Fsetxattr(descriptor, aclAttribute, acl[:length], 0))
+}
+
+// getDefaultMask returns the mask of the default ACL of directory as group permissions, or all of them without one.
+func getDefaultMask(directory string) (os.FileMode, error) {
+	if runtime.GOOS != "linux" {
+		return unix.S_IRWXG, nil
+	}
+	acl := make([]byte, maxACLBytes)
+	length, err := unix.Getxattr(directory, defaultACLAttribute, acl)
+	if err != nil && !isMissingACL(err) {
+		return 0, os.NewSyscallError("getxattr", err)
+	}
+	for offset := aclHeaderBytes; offset < length; offset += aclEntryBytes {
+		if binary.LittleEndian.Uint16(acl[offset:]) == aclTagMask {
+			return os.FileMode(binary.LittleEndian.Uint16(acl[offset+2:])) << 3, nil
+		}
+	}
+	return unix.S_IRWXG, nil
 }
 
 func isMissingACL(err error) bool {

@@ -54,7 +54,11 @@ func InheritOwner(descriptor uintptr, directory string) error {
 	if err := inheritACL(int(descriptor), directory); err != nil {
 		return err
 	}
+	defaultMask, err := getDefaultMask(directory)
+	if err != nil {
+		return err
+	}
 	mode := fs.FileMode(status.Mode &^ syscall.S_IFMT)
-	groupMode := (mode & syscall.S_IRWXU >> 3) & info.Mode()
+	groupMode := (mode & syscall.S_IRWXU >> 3) & info.Mode() & defaultMask
 	return os.NewSyscallError("fchmod", syscall.Fchmod(int(descriptor), uint32(mode|groupMode)))
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"io/fs"
 	"math"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -63,4 +64,18 @@ func TestArchiveByRootGrantsNoMoreThanTheACL(t *testing.T) {
 			}))
 		})
 	}
+}
+
+func TestArchiveByRootKeepsTheMaskOfADefaultACL(t *testing.T) {
+	data, archive := writeDataDirectoryAsRoot(t), createArchiveOfRoot(t, 0o750)
+	for attribute, mode := range map[string]fs.FileMode{accessACL: 0o770, defaultACL: 0o750} {
+		if err := unix.Setxattr(archive, attribute, encodeACL(mode, 7), 0); err != nil {
+			t.Skipf("needs POSIX ACLs: %v", err)
+		}
+	}
+	_, err := Archive(t.Context(), data, archive)
+	require.NoError(t, err)
+	info, err := os.Stat(filepath.Join(archive, controlTailName))
+	require.NoError(t, err)
+	require.Equal(t, fs.FileMode(0o040), info.Mode()&0o070)
 }
