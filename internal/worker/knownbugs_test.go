@@ -44,3 +44,13 @@ func TestStandbyWithoutAGuardDelaysNoExpiry(t *testing.T) {
 		require.False(t, owner.host.MayLackResults, reason)
 	})
 }
+
+func TestLegacyResultIsMatchedWithoutClocks(t *testing.T) {
+	const reason = "the ticket seems to be later than its saved result"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		a, savedWindow := loadLegacyResult(t)
+		// Cluster time was 30 s ahead of the worker's clock before the upgrade, and no longer is.
+		read := protocol.Read{Ticket: 1, Window: savedWindow + 30, SentAt: protocol.Time(time.Now().UnixMicro())}
+		require.Equal(t, "old", readOutput(a, read), reason)
+	})
+}

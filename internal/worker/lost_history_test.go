@@ -5,7 +5,9 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -56,16 +58,64 @@ func TestAckReleasesOnlyAResultOfItsTenant(t *testing.T) {
 	a := loadAgent(t, t.TempDir(), "cluster", "w")
 	restoreResult(a, newResultInWindow("saved", 100), false)
 	for _, tenant := range []protocol.TenantID{2, 1} {
-		acks := []protocol.Ack{{Ticket: 1, Tenant: tenant, IsFetched: true}}
+		acks := []protocol.Ack{{Ticket: 1, Tenant: tenant, Window: 100, IsFetched: true}}
 		a.host.HandleAcks(0, core.NewSession(nil), &protocol.Acks{Acks: acks})
 		require.Equal(t, tenant == 2, a.host.HasUnfetchedResult(), tenant)
 	}
 }
 
-func TestDocumentedDowngradeRestoresTheLegacyResultFile(t *testing.T) {
+func TestAckAppliesOnlyToAResultOfItsWindow(t *testing.T) {
+	a, result := loadAgent(t, t.TempDir(), "cluster", "w"), newResultInWindow("saved", 100)
+	restoreResult(a, result, false)
+	for _, isFetched := range []bool{false, true} {
+		acks := []protocol.Ack{{Ticket: 1, Tenant: 1, Window: 200, HasRead: true, IsFetched: isFetched}}
+		a.host.HandleAcks(result.Result.Expiry-1, core.NewSession(nil), &protocol.Acks{Acks: acks})
+		require.Equal(t, []core.UnfetchedResult{result}, a.host.ListUnfetchedResults(0))
+	}
+}
+
+// loadLegacyResult returns a restarted agent with the result "old", which release 0.3.0 saved in savedWindow.
+func loadLegacyResult(t *testing.T) (a *agent, savedWindow protocol.Window) {
+	path, savedAt := writeLegacyResultFile(t, newSavedResult("old")), time.Now().Add(-time.Minute).Truncate(time.Second)
+	require.NoError(t, os.Chtimes(path, savedAt, savedAt))
+	previous := loadAgent(t, filepath.Dir(path), "cluster", "w")
+	require.NoError(t, previous.saveResults())
+	previous.takeover.releaseLock()
+	return loadAgent(t, filepath.Dir(path), "cluster", "w"), protocol.Window(savedAt.Unix())
+}
+
+func TestLegacyResultIsNotServedForATicketAfterItWasSaved(t *testing.T) {
+	for _, clockLag := range []time.Duration{0, time.Hour} {
+		for windowOffset, expected := range map[protocol.Window]string{-30: "old", 1: ""} {
+			a, savedWindow := loadLegacyResult(t)
+			read := protocol.Read{Ticket: 1, Window: savedWindow.Start().Add(clockLag).Window() + windowOffset,
+				SentAt: protocol.Time(time.Now().Add(clockLag).UnixMicro())}
+			require.Equal(t, expected, readOutput(a, read), clockLag)
+		}
+	}
+}
+
+func TestFetchedLegacyResultIsCachedOnlyForItsWindow(t *testing.T) {
+	a, savedWindow := loadLegacyResult(t)
+	acks := []protocol.Ack{{Ticket: 1, Window: savedWindow, IsFetched: true}}
+	a.host.HandleAcks(0, core.NewSession(nil), &protocol.Acks{Acks: acks})
+	require.Empty(t, readOutput(a, protocol.Read{Ticket: 1, Window: savedWindow + 1}))
+	require.Equal(t, "old", readOutput(a, protocol.Read{Ticket: 1, Window: savedWindow}))
+}
+
+// runDowngradeStep runs the commands of docs/operations.md in directory, for the cluster ID "cluster".
+func runDowngradeStep(t *testing.T, directory string, targets ...string) error {
 	manual, err := os.ReadFile("../../docs/operations.md")
 	require.NoError(t, err)
-	script := regexp.MustCompile("mv legacy-results[^`]*").Find(manual)
+	script := regexp.MustCompile("saved=legacy-results[^`]*").Find(manual)
+	require.NotEmpty(t, script)
+	command := exec.CommandContext(t.Context(), "sh", "-c", string(script))
+	command.Dir = directory
+	command.Env = append(os.Environ(), "CLUSTER_ID=cluster", "TARGETS="+strings.Join(targets, " "))
+	return command.Run()
+}
+
+func TestDocumentedDowngradeRestoresTheLegacyResultFile(t *testing.T) {
 	path := writeLegacyResultFile(t, newSavedResult("old"))
 	for range 2 { // The second upgrade must not find the markers of the first.
 		for _, name := range []string{"other", "owner"} {
@@ -73,9 +123,25 @@ func TestDocumentedDowngradeRestoresTheLegacyResultFile(t *testing.T) {
 			a.takeover.releaseLock()
 			require.True(t, a.host.HasUnfetchedResult(), name)
 		}
-		command := exec.CommandContext(t.Context(), "sh", "-c", string(script))
-		command.Dir = filepath.Dir(path)
-		require.NoError(t, command.Run())
+		require.NoError(t, runDowngradeStep(t, filepath.Dir(path), "."))
 		require.FileExists(t, path)
 	}
+}
+
+func TestDocumentedDowngradeIgnoresTheResultsOfAnotherCluster(t *testing.T) {
+	path := writeLegacyResultFile(t, newSavedResult("old"))
+	other := loadAgent(t, filepath.Dir(path), "other", "w")
+	require.Error(t, runDowngradeStep(t, filepath.Dir(path), "."))
+	require.NoFileExists(t, path)
+	require.FileExists(t, other.files.getMovedLegacyPath())
+}
+
+func TestDocumentedDowngradeCopiesTheResultsForEachWorker(t *testing.T) {
+	directory, first, second := filepath.Dir(writeLegacyResultFile(t, newSavedResult("old"))), t.TempDir(), t.TempDir()
+	loadAgent(t, directory, "cluster", "w")
+	require.Error(t, runDowngradeStep(t, directory))
+	require.Error(t, runDowngradeStep(t, directory, "missing", first))
+	require.NoError(t, runDowngradeStep(t, directory, first, second))
+	require.FileExists(t, filepath.Join(first, resultFileName))
+	require.FileExists(t, filepath.Join(second, resultFileName))
 }

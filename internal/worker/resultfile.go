@@ -180,6 +180,11 @@ func (a *agent) readResultFile(path string) ([]core.UnfetchedResult, error) {
 		return nil, fmt.Errorf("--data-dir: %w", err)
 	}
 	excludeDowntime(results, info.ModTime(), a.config.Limits.ResultRetention)
+	if filepath.Base(path) == resultFileName { // Only release 0.3.0 adds no suffix.
+		for index := range results {
+			results[index].IsLegacy, results[index].LegacySavedAt = true, protocol.Time(info.ModTime().UnixMicro())
+		}
+	}
 	return results, nil
 }
 
@@ -261,9 +266,6 @@ func (a *agent) loadResultsLocked(includesLegacy bool) error {
 		if legacy, err = a.readLegacyResults(); err != nil {
 			return err
 		}
-	}
-	for index := range legacy {
-		legacy[index].IsLegacy = true
 	}
 	unfetched = append(legacy, unfetched...)
 	if a.takeover.loadsWithoutRemoval { // A process that starts meanwhile rewrites the files, with results fetched since.

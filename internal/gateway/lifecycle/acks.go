@@ -57,6 +57,7 @@ func (r *Request) newContentAck(isDelivered bool) protocol.Ack {
 		Shard:               r.Shard,
 		Ticket:              r.Status.Decision,
 		Tenant:              r.Attempt.Tenant,
+		Window:              r.Status.Window,
 		HasDeliveredContent: isDelivered,
 		IsContentLost:       !isDelivered,
 		Recipient:           r.getRecipient(),
@@ -98,7 +99,7 @@ type DeferredAck struct {
 }
 
 func (r *Request) newFinalAck() DeferredAck {
-	ack := protocol.Ack{Shard: r.Shard, Ticket: r.Status.Decision, Tenant: r.Attempt.Tenant,
+	ack := protocol.Ack{Shard: r.Shard, Ticket: r.Status.Decision, Tenant: r.Attempt.Tenant, Window: r.Status.Window,
 		IsFetched: r.releasesOutput(), HasRead: r.hasRead}
 	ack.IsCommitted = !ack.IsFetched && r.Status.State == protocol.StateClosed && r.call.hasReportedCompletion()
 	if ack.HasRead {

@@ -36,7 +36,7 @@ func (w *WorkerClient) renewRetention(request *Request) {
 	}
 	link.usedAt = w.now
 	link.acks.add(protocol.Ack{Shard: request.Shard, Ticket: request.Status.Decision, Tenant: request.Attempt.Tenant,
-		HasRead: true}, 0)
+		Window: request.Status.Window, HasRead: true}, 0)
 	link.acks.isDue = true
 	if len(link.acks.acks) >= maxWaitingAcks {
 		w.links.flushAcks(link)

@@ -21,3 +21,16 @@ func TestRetentionIsRenewedWhileACompletionWaitsForItsCommit(t *testing.T) {
 		require.Contains(t, h.acks, protocol.Ack{Ticket: request.Status.Decision, Tenant: assuredTenant, HasRead: true})
 	}
 }
+
+func TestEveryAckHasTheTenantAndWindowOfItsTicket(t *testing.T) {
+	h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
+	h.update(h.submit(request),
+		protocol.Update{State: protocol.StateAssigned, Worker: 1, Assignment: protocol.Assignment{ID: 1}, Window: 100})
+	h.sendResult(h.connectWorker(), protocol.Result{State: protocol.JobFinished, Body: []byte("response")})
+	h.runFor(12 * time.Second)
+	require.NotEmpty(t, h.acks)
+	for index, ack := range []protocol.Ack{h.acks[0], request.newContentAck(true), request.newFinalAck().ack} {
+		require.EqualValues(t, assuredTenant, ack.Tenant, index)
+		require.Equal(t, protocol.Window(100), ack.Window, index)
+	}
+}

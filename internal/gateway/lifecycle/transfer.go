@@ -110,6 +110,7 @@ func (w *WorkerClient) sendRead(request *Request) {
 		IsFirst:   !request.hasRead,
 		Recipient: request.getRecipient(),
 		MaxBytes:  maxBytes,
+		SentAt:    w.clock.Now(w.now),
 
 		IsOriginalWorker: original != nil && original.Incarnation == call.incarnation,
 		PromptTokens:     request.Status.Outcome.PromptTokens,

@@ -105,6 +105,7 @@ func TestDispatchAndReadHaveTheWindowOfTheTicket(t *testing.T) {
 	h.update(request, completedOnWorker1)
 	require.Equal(t, protocol.Window(100), h.getLastDispatch().Window)
 	require.Equal(t, protocol.Window(100), h.reads[0].Window)
+	require.InDelta(t, int64(h.clock.Now(h.time)), int64(h.reads[0].SentAt), 1e5)
 }
 
 func TestTenantsTakeTurnsOnALink(t *testing.T) {

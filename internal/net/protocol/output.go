@@ -40,6 +40,8 @@ type Read struct {
 	MaxBytes uint64
 	// PromptTokens and CompletionTokens are those of the committed outcome, or 0 for an open ticket.
 	PromptTokens, CompletionTokens uint32
+	// SentAt is the gateway's cluster time, which relates Window to the worker's wall clock.
+	SentAt Time
 }
 
 // Code implements codec.Codable.
@@ -56,6 +58,7 @@ func (r *Read) Code(c *codec.Coder) {
 	codec.Uint(c, &r.MaxBytes)
 	codec.Uint(c, &r.PromptTokens)
 	codec.Uint(c, &r.CompletionTokens)
+	codec.Int(c, &r.SentAt)
 }
 
 // LargeBodyBytes is the request size from which a worker announces the start of a job with an empty ChunkPushed, so
@@ -107,6 +110,7 @@ type Ack struct {
 	Shard  ShardID
 	Ticket DecisionID
 	Tenant TenantID
+	Window Window // of the ticket; see Read.Window
 	// HasDeliveredContent says that generated content of a running stream was written to a client.
 	HasDeliveredContent bool
 	// IsContentLost withdraws HasDeliveredContent: the client had already left.
@@ -127,6 +131,7 @@ func (a *Ack) Code(c *codec.Coder) {
 	codec.Uint(c, &a.Shard)
 	codec.Uint(c, &a.Ticket)
 	codec.Uint(c, &a.Tenant)
+	codec.Int(c, &a.Window)
 	codec.Flags(c, &a.HasDeliveredContent, &a.IsFetched, &a.HasRead, &a.IsContentLost, &a.IsCommitted)
 	codec.Uint(c, &a.Recipient)
 }

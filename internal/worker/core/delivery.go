@@ -107,7 +107,7 @@ func (h *Host) applyAcks(now protocol.Time, session *Session, acks []protocol.Ac
 	for index := range acks {
 		ack := &acks[index]
 		stored := h.store.outputs[resultcache.Key{Shard: ack.Shard, Ticket: ack.Ticket}]
-		if stored == nil || stored.Tenant != ack.Tenant {
+		if stored == nil || !stored.MatchesTicket(ack.Tenant, ack.Window) {
 			continue
 		}
 		if stored.job != nil {

@@ -407,3 +407,30 @@ func TestExtendedRetentionEndsAfterItsRemainder(t *testing.T) {
 	f.advanceTime(time.Second)
 	require.False(t, f.host.HasUnfetchedResult())
 }
+
+func withWindow(window protocol.Window) option {
+	return func(d *protocol.Dispatch) { d.Window = window }
+}
+
+func TestRepeatedDispatchReplaysTheResultOfItsWindow(t *testing.T) {
+	f := newFixture(core.NewDefaultLimits(), 1, 0)
+	f.sendDispatch(1, withWindow(100))
+	f.completeJob(1)
+	f.sendDispatch(1, withWindow(100), withHandle(2))
+	require.Equal(t, "response", string(f.Results[2].Body))
+}
+
+func TestFailureAffectsOnlyItsWindow(t *testing.T) {
+	f := newFixture(core.NewDefaultLimits(), 1, 0)
+	var saved core.UnfetchedResult
+	saved.Key.Ticket, saved.Result.Window, saved.Result.Expiry = 1, 100, f.now.Add(time.Minute)
+	f.host.RestoreResult(&saved)
+	f.sendDispatch(1, withWindow(200))
+	f.host.Complete(f.now, f.jobs[1],
+		core.Completion{BackendStatus: 400, Body: []byte("error")})
+	require.True(t, f.host.HasUnfetchedResult())
+	f.host.HandleRead(f.now, f.Session, &protocol.Read{Worker: f.worker.Incarnation, Ticket: 1, Window: 300})
+	require.Equal(t, protocol.ChunkExpired, f.LastChunk.Kind)
+	f.host.HandleRead(f.now, f.Session, &protocol.Read{Worker: f.worker.Incarnation, Ticket: 1, Window: 200})
+	require.Equal(t, "error", f.Streams[0])
+}

@@ -26,12 +26,18 @@ func (h *Host) RemoveLegacyCopies(fetchedKeys []resultcache.Key) {
 	}
 }
 
-// removeForeignResult removes a result with IsLegacy whose tenant or token counts contradict read. It belongs to a
-// ticket with the same ID in another cluster.
-func (s *outputStore) removeForeignResult(read *protocol.Read) {
+// removeForeignResult removes a result with IsLegacy whose tenant, token counts or age contradict read. It belongs to a
+// ticket with the same ID in another cluster, or in a period that a restore has lost.
+func (s *outputStore) removeForeignResult(now protocol.Time, read *protocol.Read) {
 	stored := s.outputs[resultcache.Key{Shard: read.Shard, Ticket: read.Ticket}]
-	if stored != nil && stored.isLegacy && (stored.Tenant != read.Tenant ||
+	if stored != nil && stored.isLegacy && (stored.Tenant != read.Tenant || stored.predatesTicket(now, read) ||
 		stored.Outcome.PromptTokens != read.PromptTokens || stored.Outcome.CompletionTokens != read.CompletionTokens) {
 		s.remove(stored)
 	}
+}
+
+// predatesTicket reports whether read.Window starts after legacySavedAt, even if this worker's wall clock lagged
+// cluster time then as it does at now.
+func (o *output) predatesTicket(now protocol.Time, read *protocol.Read) bool {
+	return read.Window.Start() > o.legacySavedAt+max(read.SentAt-now, 0)
 }

@@ -31,6 +31,8 @@ type output struct {
 	isRestored bool
 	// isLegacy is UnfetchedResult.IsLegacy.
 	isLegacy bool
+	// legacySavedAt is UnfetchedResult.LegacySavedAt.
+	legacySavedAt protocol.Time
 	// isAwaited says that the output also counts in outputStore.awaitedBytes.
 	isAwaited bool
 	// appliedExtension is the part of outputStore.getExtension that Expiry includes, or that preceded its retention.

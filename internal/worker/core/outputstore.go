@@ -167,7 +167,7 @@ func (s *outputStore) find(
 
 // findForRead is find, and keeps the output for the reader's later Reads.
 func (s *outputStore) findForRead(now protocol.Time, session *Session, read *protocol.Read) *output {
-	s.removeForeignResult(read)
+	s.removeForeignResult(now, read)
 	found := s.find(now, read.Tenant, read.Window, resultcache.Key{Shard: read.Shard, Ticket: read.Ticket})
 	if found == &s.cached && (len(found.Blocks) > 0 || found.Stream && read.MaxBytes != 0) {
 		found = s.addCopy(found.key, read.Tenant, &found.Result)
@@ -230,6 +230,7 @@ func (s *outputStore) acknowledge(now protocol.Time, session *Session, stored *o
 	if ack.IsFetched && !stored.isFetched {
 		s.applyExtension(stored)
 		stored.isFetched = true
+		stored.Window = ack.Window // A result with IsLegacy has none, and would match any window in the cache.
 		s.cache.Put(now, stored.key, &stored.Result)
 		if stored.isLegacy {
 			s.fetchedLegacyKeys = append(s.fetchedLegacyKeys, stored.key)
@@ -312,6 +313,8 @@ type UnfetchedResult struct {
 	Result resultcache.Result
 	// IsLegacy says that release 0.3.0 saved the result, so that it may be another worker's.
 	IsLegacy bool
+	// LegacySavedAt is the modification time of that release's file, if IsLegacy.
+	LegacySavedAt protocol.Time
 }
 
 // ListUnfetchedResults returns copies that stay valid, in the order of their keys.
@@ -326,8 +329,8 @@ func (h *Host) ListUnfetchedResults(now protocol.Time) []UnfetchedResult {
 			if len(stored.readers) > 0 {
 				result.Expiry = max(result.Expiry, now.Add(h.store.restartedRetention))
 			}
-			results = append(results,
-				UnfetchedResult{Key: key, Tenant: stored.Tenant, Result: result, IsLegacy: stored.isLegacy})
+			results = append(results, UnfetchedResult{Key: key, Tenant: stored.Tenant, Result: result,
+				IsLegacy: stored.isLegacy, LegacySavedAt: stored.legacySavedAt})
 		}
 	}
 	slices.SortFunc(results, func(a, b UnfetchedResult) int {
@@ -346,7 +349,7 @@ func (h *Host) RestoreResult(saved *UnfetchedResult) {
 		h.store.remove(replaced)
 	}
 	restored := h.store.addCopy(saved.Key, saved.Tenant, &saved.Result)
-	restored.isRestored, restored.isLegacy = true, saved.IsLegacy
+	restored.isRestored, restored.isLegacy, restored.legacySavedAt = true, saved.IsLegacy, saved.LegacySavedAt
 	h.store.retain(restored, saved.Result.Expiry)
 }
 
