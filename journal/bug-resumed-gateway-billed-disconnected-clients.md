@@ -9,7 +9,8 @@
 - **Considered, not built:** A delayed `Pong` would not cover the jobs that end just after the pause, because a `Dispatch` confirms them too.
   A poll of each socket would not show an HTTP/2 reset, or tell a close from a half-close.
 - **Measured:** 0 of 36 are billed after 7.5 s, and 0 of 300 after 1.5 s.
-- **Cost:** Two frame types. Keyless requests from before a pause end up to 1 s later. Later requests that complete within 250 ms of a frame do not wait.
+- **Cost:** Two frame types. Keyless requests from before a pause end up to 1 s later. Later requests do not wait for the period (`bug-resume-period-delayed-later-requests.md`).
 - **Open:** The period is a time, and no proof. A disconnect that takes longer to be read is still billed, such as that of a stream whose client's round trip exceeds the period.
   So is one that is read after the `Dispatch` on a new connection to the worker. A second pause within the period gets only the rest of it, unless its own would be over twice as long.
+  It can also shorten the period (`bug-starved-gateway-prolonged-its-resume-period.md`).
 - **Test:** `TestResumingGatewayConfirmsNoEarlierJob`, `TestResumePeriodPrecedesThePongAndEndsDespiteRepeatedPauses`. `TestDisconnectThatIsReadAfterTheResumePeriodIsNotBilled` is expected to fail.

@@ -31,6 +31,9 @@ func (w *WorkerClient) startResumePeriod(pauseDuration time.Duration) {
 	duration := min(pauseDuration/resumePeriodDivisor, protocol.MaxResumePeriod)
 	if hasCalls && duration > 2*w.resumePeriod.duration {
 		w.resumePeriod = resumePeriod{duration: duration, end: w.uptime + duration}
+	} else if w.resumePeriod.end > w.uptime+duration {
+		// pauseDuration counts toward the current period, but what remains is at least this pause's own period.
+		w.resumePeriod.end = max(w.resumePeriod.end-pauseDuration, w.uptime+duration)
 	}
 }
 

@@ -24,3 +24,18 @@ func TestResumePeriodPrecedesThePongAndEndsDespiteRepeatedPauses(t *testing.T) {
 	h.runFor(100 * time.Millisecond)
 	require.Contains(t, frames, protocol.FrameResumeEnd)
 }
+
+func TestLaterPauseShortensTheResumePeriodToAQuarterOfThatPause(t *testing.T) {
+	h := newHarness(t, 1, RouteAuto)
+	h.startRunning(newRequest(assuredTenant))
+	var frames []protocol.Frame
+	h.handleWorkerFrame = func(frame protocol.Frame, _ codec.Codable) { frames = append(frames, frame) }
+	h.time += 4 * time.Second
+	h.runFor(30 * time.Millisecond)
+	h.time += time.Second
+	h.runFor(200 * time.Millisecond)
+	require.Contains(t, frames, protocol.FrameResumeStart)
+	require.NotContains(t, frames, protocol.FrameResumeEnd)
+	h.runFor(100 * time.Millisecond)
+	require.Contains(t, frames, protocol.FrameResumeEnd)
+}

@@ -48,6 +48,8 @@ type Session struct {
 	unconfirmedHandles []uint64
 	// resumedAt is the time of the latest protocol.FrameResumeStart, or 0 if protocol.FrameResumeEnd has followed it.
 	resumedAt protocol.Time
+	// deferredHandles have completions that wait for protocol.FrameResumeEnd.
+	deferredHandles []uint64
 }
 
 // NewSession returns the state of a new connection.

@@ -82,12 +82,19 @@ func (s *Session) requestConfirmation(handle uint64) {
 
 // confirmGateway publishes the completions that waited for a frame on session.
 func (h *Host) confirmGateway(now protocol.Time, session *Session) {
-	if session.resumedAt != 0 {
-		return
+	if session.resumedAt == 0 && len(session.deferredHandles) > 0 {
+		session.unconfirmedHandles = append(session.unconfirmedHandles, session.deferredHandles...)
+		session.deferredHandles = nil
 	}
 	for _, handle := range session.unconfirmedHandles {
-		job := h.attached[attachment{session, handle}]
-		if job != nil && job.phase == phaseWithheld && job.departureReason == protocol.StopNone {
+		target := attachment{session, handle}
+		job := h.attached[target]
+		if job == nil || job.phase != phaseWithheld || job.departureReason != protocol.StopNone {
+			continue
+		}
+		if job.mayHaveUnreadDisconnect(target) {
+			session.deferredHandles = append(session.deferredHandles, handle)
+		} else {
 			h.publishCompletion(now, job)
 		}
 	}

@@ -226,3 +226,19 @@ func TestDisconnectThatIsReadAfterTheResumePeriodIsNotBilled(t *testing.T) {
 		require.False(t, f.resolveOrphan(t).Billed, reason)
 	})
 }
+
+func TestResumingGatewayConfirmsALaterJob(t *testing.T) {
+	f := newWithheldFixture(t)
+	require.NoError(t, f.host.HandleGatewayFrame(f.now, f.Session, protocol.FrameResumeStart, nil))
+	f.sendDispatch(2, withoutKey)
+	f.advanceTime(300 * time.Millisecond)
+	pingCount := f.PingCount
+	f.completeJob(2)
+	require.Empty(t, f.Results)
+	require.Equal(t, pingCount+1, f.PingCount)
+	require.NoError(t, f.host.HandleGatewayFrame(f.now, f.Session, protocol.FramePong, nil))
+	require.True(t, f.Results[2].Outcome.Billed)
+	require.Len(t, f.Results, 1)
+	require.NoError(t, f.host.HandleGatewayFrame(f.now, f.Session, protocol.FrameResumeEnd, nil))
+	require.True(t, f.Results[1].Outcome.Billed)
+}

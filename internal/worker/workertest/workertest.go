@@ -30,6 +30,7 @@ type Replies struct {
 	Results     map[uint64]protocol.Result
 	Streams     map[uint64]string
 	StopReplies []protocol.StopReply
+	PingCount   int
 	// LastChunk is valid until the host's next call.
 	LastChunk protocol.Chunk
 	// contentAcks is what a gateway that delivers every Chunk would acknowledge.
@@ -44,7 +45,10 @@ func NewReplies() *Replies {
 }
 
 // Send implements core.Sender. It panics on a gap in a stream.
-func (r *Replies) Send(_ protocol.Frame, message codec.Codable) {
+func (r *Replies) Send(frame protocol.Frame, message codec.Codable) {
+	if frame == protocol.FramePing {
+		r.PingCount++
+	}
 	switch message := message.(type) {
 	case *protocol.Result:
 		result := *message
