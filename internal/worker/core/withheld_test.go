@@ -114,6 +114,21 @@ func TestKeylessJobThatCompletesAsItsGatewayDiesIsNotBilled(t *testing.T) {
 	})
 }
 
+func TestKeylessJobThatCompletesAsItsGatewayPausesIsNotBilled(t *testing.T) {
+	const reason = "a client that left during the pause, before the completion, is billed"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		f := newFixture(core.NewDefaultLimits(), 1, 0)
+		f.sendDispatch(1, withoutKey)
+		f.advanceTime(200 * time.Millisecond)
+		f.completeJob(1)
+		f.advanceTime(100 * time.Millisecond)
+		require.NoError(t, f.host.HandleGatewayFrame(f.now, f.Session, protocol.FrameResumeStart, nil))
+		f.sendDeparture(t, 1, protocol.StopCancelUnbilled)
+		f.sendStop(1, protocol.StopCancelUnbilled)
+		require.False(t, f.resolveOrphan(t).Billed, reason)
+	})
+}
+
 func TestWithheldCompletionSurvivesAPauseOfItsGateway(t *testing.T) {
 	for _, scenario := range []string{"resumes", "is killed", "loses its machine"} {
 		f, isAcknowledging := newWithheldFixture(t), true
