@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"os/exec"
 	"regexp"
 	"strconv"
 	"strings"
@@ -16,6 +18,7 @@ import (
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
 
 	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/testing/mockserver"
@@ -37,6 +40,35 @@ func (c *cluster) countRejectedJobs() (total int) {
 		total += count
 	}
 	return total
+}
+
+// listRejectionBatchSizes groups the fenced unassign records of the audit log. A batch has the assignments
+// that were all open on one worker when the guard logged the first of their rejections.
+func (c *cluster) listRejectionBatchSizes() (sizes []int) {
+	output, err := exec.CommandContext(c.Context(), os.Args[0], "audit", "export", "--cluster", c.GetFilePath()).Output()
+	require.NoError(c, err)
+	type batch struct{ sizeIndex, firstRecordIndex int }
+	latestBatches := map[string]batch{} // by worker
+	assignIndexes := map[string]int{}   // by ticket
+	for index, line := range strings.Split(string(output), "\n") {
+		record := gjson.Parse(line)
+		ticket, worker := record.Get("id").Str, record.Get("worker").Str
+		switch record.Get("type").Str {
+		case "assign":
+			assignIndexes[ticket] = index
+		case "unassign":
+			if !record.Get("fenced").Bool() {
+				continue // The worker never received this assignment.
+			}
+			require.Contains(c, assignIndexes, ticket)
+			if assignIndexes[ticket] >= latestBatches[worker].firstRecordIndex {
+				latestBatches[worker] = batch{sizeIndex: len(sizes), firstRecordIndex: index}
+				sizes = append(sizes, 0)
+			}
+			sizes[latestBatches[worker].sizeIndex]++
+		}
+	}
+	return sizes
 }
 
 // Every fourth request has a large body or a long prefill that its size does not show.
@@ -63,9 +95,18 @@ func TestLongPrefillsDoNotMakeWorkersReturnRequests(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 13*time.Second)
 	defer cancel()
-	offerLoad(ctx, rateRPS, drawCall, func(request call) { assert.True(t, c.sendCall(request).isDone) })
+	offerLoad(ctx, rateRPS, drawCall, func(request call) {
+		result := c.sendCall(request)
+		assert.True(t, result.isDone, result.body.Raw)
+	})
 	rejectedCount := c.countRejectedJobs()
-	t.Logf("%d of %d requests were returned", rejectedCount, requestCount)
+	batchSizes := c.listRejectionBatchSizes()
+	t.Logf("%d of %d requests were returned, in batches of %v", rejectedCount, requestCount, batchSizes)
+	// An alarm has a duration, in which two requests arrive at rateRPS. A process that was
+	// descheduled sends its backlog at once, and a worker with an alarm must reject all of it.
+	for _, size := range batchSizes {
+		rejectedCount -= max(size-2, 0)
+	}
 	assert.LessOrEqual(t, rejectedCount, 8, "two alarms on each worker, each for at most two requests")
 }
 

@@ -116,3 +116,28 @@ func TestOneTenantRaisesFewAlarms(t *testing.T) {
 		assert.True(t, sendBesideOverdueJob(300, 8, 100), "%s: another tenant's job still shows a slowdown", name)
 	}
 }
+
+// The usual time to a first token is 10 ms, so each of the two alarms lasts 40 ms.
+func TestAlarmRejectsEveryJobForFourFirstTokenTimes(t *testing.T) {
+	const batchSize = 6
+	f := newTrainedFixture()
+	f.sendDispatch(21)
+	f.now, f.tokenCounts[21] = f.now.Add(20*time.Millisecond), 0
+	id := uint64(30)
+	countRejectionsAfter := func(delay time.Duration) (rejectedCount int) {
+		f.now = f.now.Add(delay)
+		for range batchSize {
+			id++
+			f.sendDispatch(id, withRejectEarly)
+			if f.Results[id].State == protocol.JobRejected {
+				rejectedCount++
+			}
+		}
+		return rejectedCount
+	}
+	assert.Equal(t, batchSize, countRejectionsAfter(0), "start of the first alarm")
+	assert.Equal(t, batchSize, countRejectionsAfter(39*time.Millisecond), "end of the first alarm")
+	assert.Equal(t, batchSize, countRejectionsAfter(2*time.Millisecond), "start of the second alarm")
+	assert.Equal(t, batchSize, countRejectionsAfter(39*time.Millisecond), "end of the second alarm")
+	assert.Zero(t, countRejectionsAfter(2*time.Millisecond), "after the second alarm")
+}
