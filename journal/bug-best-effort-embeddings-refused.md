@@ -6,3 +6,4 @@
 - **Fix.** The guard estimates a best-effort embedding from its input. All 30 are served. As for any request, a leader needs 16 completions before it has an estimate.
 - **Test.** `TestBestEffortEmbeddingIsShortByItsInput`.
 - **Cost.** A conforming request can wait for a short embedding.
+- **Open** for batches (`bug-lent-embedding-batches-delay-contract.md`) and on a new leader (`bug-new-leader-refuses-embeddings.md`).

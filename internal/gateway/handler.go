@@ -281,6 +281,7 @@ func (x *exchange) serveInference() *apiError {
 	x.Attempt.Stream = summary.stream
 	x.Attempt.Size = summary.size
 	x.Attempt.MaxInputTokens = summary.maxInputTokens
+	x.Attempt.IsBatch = summary.isBatch
 	x.Attempt.BodyHash = xxh3.Hash(x.Body) + uint64(x.Endpoint)
 	x.Trace = readTraceContext(header)
 	x.OverBudget = x.inFloor && !x.hasBestEffortRoom()

@@ -18,3 +18,13 @@ func TestLongestEmbeddingInputIsMeasured(t *testing.T) {
 		require.Equal(t, expected, summary.maxInputTokens, input)
 	}
 }
+
+func TestOnlySeveralEmbeddingInputsAreABatch(t *testing.T) {
+	for input, expected := range map[string]bool{
+		`"a b"`: false, `["a b"]`: false, `[1,2]`: false, `["",""]`: true, `[[1],[2]]`: true,
+	} {
+		summary, failure := summarizeBody([]byte(`{"model":"m","input":`+input+`}`), protocol.EndpointEmbeddings)
+		require.Nil(t, failure)
+		require.Equal(t, expected, summary.isBatch, input)
+	}
+}

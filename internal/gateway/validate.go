@@ -76,6 +76,8 @@ type bodySummary struct {
 	size   protocol.RequestSize
 	// maxInputTokens is protocol.Attempt.MaxInputTokens.
 	maxInputTokens uint32
+	// isBatch is protocol.Attempt.IsBatch.
+	isBatch bool
 }
 
 // bodyFields has the interpreted fields of a body.
@@ -134,6 +136,7 @@ func summarizeBody(body []byte, endpoint protocol.Endpoint) (summary bodySummary
 	summary.size.BodyBytes = uint32(len(body))
 	if endpoint == protocol.EndpointEmbeddings && failure == nil {
 		summary.maxInputTokens = countMaxInputTokens(prompt)
+		summary.isBatch = countPrompts(prompt) > 1
 	}
 	return summary, failure
 }

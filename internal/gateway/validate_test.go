@@ -54,6 +54,7 @@ func TestBodySummary(t *testing.T) {
 			protocol.RequestSize{BodyBytes: uint32(len(body)), PromptTokens: 101 / 6, MaxTokens: 1000,
 				Sequences: 2},
 			0,
+			false,
 		},
 		summary,
 	)

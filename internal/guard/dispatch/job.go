@@ -18,6 +18,8 @@ type Job struct {
 	Proposal   protocol.Proposal
 	// MaxInputTokens is that of the protocol.Attempt, or 0 for a job of a former leader.
 	MaxInputTokens uint32
+	// IsBatch is that of the protocol.Attempt.
+	IsBatch bool
 
 	flow     *flow
 	subset   *subset // nil if the job may use any worker

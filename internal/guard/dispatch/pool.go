@@ -363,7 +363,8 @@ func (p *pool) estimateJob(now protocol.Time, job *Job) {
 	job.length = lengthMedium
 	maxTokens := job.getTokensPerSlot(job.Features.Size.MaxTokens)
 	// An embedding has no output, so its input bounds the time for which it borrows a slot.
-	isLentEmbedding := job.MaxInputTokens != 0 && job.Class != protocol.Assured
+	// A batch also takes one exchange for each input, which the cost model does not predict.
+	isLentEmbedding := job.MaxInputTokens != 0 && !job.IsBatch && job.Class != protocol.Assured
 	if (maxTokens != 0 || isLentEmbedding) && p.cost.isTrained() {
 		job.bound = p.cost.predict(job.Features.Size.PromptTokens, maxTokens)
 		job.expected = job.bound * job.flow.outputFraction

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/storage/catalog"
+
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 // newPrefillScheduler has workers that read 75 prompt tokens in the longest allowed cancel delay.
@@ -85,4 +87,39 @@ func TestBestEffortEmbeddingIsShortByItsInput(t *testing.T) {
 		p.estimateJob(testEpoch, job)
 		assert.Equal(t, test.isShort, job.length == lengthShort, test)
 	}
+}
+
+// isEmbeddingShort classifies a best-effort request of inputCount one-token inputs, after sampleCount completions of
+// 1,000 tokens in 5 ms.
+func isEmbeddingShort(sampleCount int, inputCount uint32) bool {
+	first := newJob(bestEffortTenant, testEpoch)
+	newTestScheduler(1).Submit(testEpoch, first)
+	p := first.flow.pool
+	for range sampleCount {
+		p.cost.train(1000, 0, 0.005/p.cost.predict(1000, 0))
+	}
+	job := newJob(bestEffortTenant, testEpoch)
+	job.Features.Size.PromptTokens, job.Features.Size.MaxTokens = inputCount, 0
+	job.MaxInputTokens, job.IsBatch, job.flow = 1, inputCount > 1, first.flow
+	p.estimateJob(testEpoch, job)
+	return job.length == lengthShort
+}
+
+func TestEmbeddingBatchIsNotShortByItsTokenSum(t *testing.T) {
+	assert.True(t, isEmbeddingShort(4*trainedSampleCount, 1))
+	assert.False(t, isEmbeddingShort(4*trainedSampleCount, 1000))
+}
+
+func TestSmallEmbeddingBatchMayBorrowTheReserve(t *testing.T) {
+	const reason = "a batch of 2 tokens is not short"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		assert.True(t, isEmbeddingShort(4*trainedSampleCount, 2), reason)
+	})
+}
+
+func TestNewLeaderLendsTheReserveToAnEmbedding(t *testing.T) {
+	const reason = "an input of 1 token is not short"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		assert.True(t, isEmbeddingShort(0, 1), reason)
+	})
 }

@@ -213,6 +213,7 @@ func (d *decider) submitJob(
 	job.Gateway = from.reply.Gateway
 	job.Features = newFeatures(attempt.Tenant, attempt.Model, attempt.Size, attempt.Stream, contract)
 	job.MaxInputTokens = attempt.MaxInputTokens
+	job.IsBatch = attempt.IsBatch
 	job.Class = decision.Class
 	job.Conforming = decision.Conforming
 	job.Arrival = attempt.Arrival

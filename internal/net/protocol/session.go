@@ -111,7 +111,9 @@ type Attempt struct {
 	// MaxInputTokens is RequestSize.GetPrefillTokens of the longest input of an embeddings request, and at least 1.
 	// It is 0 for any other request. The log does not keep it.
 	MaxInputTokens uint32
-	Stream         bool
+	// IsBatch marks an embeddings request with more than one input. The log does not keep it.
+	IsBatch bool
+	Stream  bool
 	// GeneratedID marks a request ID that the gateway drew, which no client knows yet.
 	GeneratedID bool
 	// Resent marks an attempt that an earlier session may have delivered.
@@ -132,7 +134,7 @@ func (a *Attempt) Code(c *codec.Coder) {
 	a.Size.Code(c)
 	hasRedirect := !a.Redirect.IsZero()
 	hasInputs := a.MaxInputTokens != 0
-	codec.Flags(c, &a.Stream, &a.GeneratedID, &a.Resent, &hasRedirect, &hasInputs)
+	codec.Flags(c, &a.Stream, &a.GeneratedID, &a.Resent, &hasRedirect, &hasInputs, &a.IsBatch)
 	if hasInputs {
 		codec.Uint(c, &a.MaxInputTokens)
 	} else if c.IsDecoding() {

@@ -395,3 +395,61 @@ func TestConformingOutputFailsNoOtherRequestInAUnifiedCache(t *testing.T) {
 		require.True(t, result.Outcome.Billed, "%s", result.Body)
 	})
 }
+
+// startPromptTimingFixture sets --cancel-delay on a mock of llama.cpp with --embeddings. It also returns the time for
+// which the longest probe occupied the server.
+func startPromptTimingFixture(t *testing.T, cancelDelay time.Duration) (*fixture, time.Duration) {
+	const byteTime = 500 * time.Microsecond
+	var longestTime atomic.Int64
+	config := startMock(t, nil, map[string]http.HandlerFunc{
+		"/props": serveLlamaCppProperties,
+		probeRoute: func(writer http.ResponseWriter, request *http.Request) {
+			body := gjson.Parse(readBody(request))
+			duration := time.Duration(len(body.Get("input").Str+body.Get("messages.0.content").Str)) * byteTime
+			longestTime.Store(max(longestTime.Load(), int64(duration)))
+			time.Sleep(duration)
+			writeFlushed(writer, "{}")
+		},
+	})
+	config.MeasureCancelDelay = false
+	f := startFixture(t, config, 2, cancelDelay)
+	return f, time.Duration(longestTime.Load())
+}
+
+func TestStartingWorkerDoesNotDelayASharedServer(t *testing.T) {
+	t.Parallel()
+	const reason = "a probe occupies the server for over a quarter of a deadline of 300 ms"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		_, longestTime := startPromptTimingFixture(t, cancelNever)
+		require.Less(t, longestTime, 75*time.Millisecond, reason)
+	})
+}
+
+func TestEmbeddingTimeDoesNotLimitCancellableChats(t *testing.T) {
+	t.Parallel()
+	const reason = "the worker declares the prompts of chats uncancellable"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		f, _ := startPromptTimingFixture(t, time.Millisecond)
+		require.Zero(t, f.backend.worker.PrefillTokenTime, reason)
+	})
+}
+
+func TestDeadlockedLlamaCppIsNotTakenForAReloadingOne(t *testing.T) {
+	t.Parallel()
+	const reason = "a server that never slept counts as reloading"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		var isDeadlocked atomic.Bool
+		f := startFixture(t, startMock(t, nil, map[string]http.HandlerFunc{
+			"/props": func(writer http.ResponseWriter, request *http.Request) {
+				if isDeadlocked.Load() {
+					<-request.Context().Done()
+				}
+				fmt.Fprint(writer, `{"is_sleeping":false}`)
+			},
+		}), 2, 0)
+		isDeadlocked.Store(true)
+		for range 10 { // On a loaded machine, /health can exceed its timeout.
+			require.False(t, f.backend.isLlamaCppReloading(t.Context()), reason)
+		}
+	})
+}

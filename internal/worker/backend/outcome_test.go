@@ -241,3 +241,14 @@ func TestResponseWithoutAChoiceIsNotBilled(t *testing.T) {
 		}
 	}
 }
+
+func TestResponseWithoutAnEmbeddingIsNotBilled(t *testing.T) {
+	for _, response := range []string{`{}`, `{"data":null}`, `{"data":[],"usage":{"prompt_tokens":7}}`} {
+		f := startFixture(t, startMock(t, func(writer http.ResponseWriter, _ *http.Request) {
+			writeFlushed(writer, response)
+		}, nil), 1, 0)
+		result, _ := f.waitForResult(f.submitRequest(protocol.EndpointEmbeddings, `{"input":"a"}`))
+		require.Equal(t, protocol.CodeWorkerError, result.Outcome.Cause, response)
+		require.False(t, result.Outcome.Billed)
+	}
+}

@@ -172,7 +172,7 @@ func (b *Backend) learnProfile(ctx context.Context) (*profile, error) {
 		}
 	}
 	if p.isLlamaCpp {
-		if err := b.checkSpeculation(ctx); err != nil {
+		if err := b.checkSpeculation(ctx, p); err != nil {
 			return nil, err
 		}
 	}

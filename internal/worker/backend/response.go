@@ -172,6 +172,9 @@ func (r *relay) finishUnary() error {
 	if err := r.counter.checkFinished(); err != nil {
 		return err
 	}
+	if r.request.path == protocol.EndpointPaths[protocol.EndpointEmbeddings] && !d.hasEmbedding() {
+		return errors.New("the server ended its response without an embedding")
+	}
 	if !r.counter.hasPromptCount && d.isOllamaToolCall() {
 		return errors.New("the server aborted the generation after a tool call: the response has no token counts")
 	}

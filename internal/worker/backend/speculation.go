@@ -16,11 +16,18 @@ var sharedSpeculationTypes = buildSet("ngram-mod ngram-cache ngram-map-k ngram-m
 
 // checkSpeculation fails if llama.cpp uses one of sharedSpeculationTypes. No request field turns that off, and a
 // response's timings, logprobs and latency would show another tenant's text. /props always reports the type "none".
-func (b *Backend) checkSpeculation(ctx context.Context) error {
+func (b *Backend) checkSpeculation(ctx context.Context, p *profile) error {
 	probe := b.buildProbe(&profile{endpoint: protocol.EndpointCompletions}, 1, nil)
 	probe.path = "/completion"
 	body, err := b.sendProbe(ctx, probe)
-	if status := getProbeStatus(err); status != 0 && status < http.StatusInternalServerError && !isOverloadStatus(status) {
+	if status := getProbeStatus(err); status >= http.StatusInternalServerError {
+		// HAProxy answers 503 for a path without a route. In an outage of the server, the usual probe fails too.
+		if _, err := b.sendProbe(ctx, b.buildProbe(p, 1, nil)); err != nil {
+			return err
+		}
+		body, err = b.sendProbe(ctx, probe)
+	}
+	if status := getProbeStatus(err); status != 0 && status != http.StatusTooManyRequests {
 		b.logger.Warn("cannot check llama.cpp's --spec-type, because a proxy refuses /completion", "error", err)
 		return nil
 	}

@@ -1,8 +1,15 @@
 package backend
 
 import (
+	"io"
+	"math"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,6 +31,47 @@ func TestLlamaServerThatDraftsFromOtherRequestsIsRefused(t *testing.T) {
 		require.Eventually(t, func() bool { return b.checkHealth(t.Context()) == nil }, time.Minute, 20*time.Millisecond)
 		require.ErrorContains(t, b.learnServer(t.Context()), name+" shows other tenants' prompts")
 	}
+}
+
+// learnProxiedServer learns llama.cpp through a proxy that answers the first failureCount /completion requests with 503.
+func learnProxiedServer(t *testing.T, failureCount int64, arguments ...string) error {
+	config, _ := startLlamaServer(t, arguments...)
+	target, err := url.Parse(config.URL)
+	require.NoError(t, err)
+	var requestCount atomic.Int64
+	forwarder := httputil.NewSingleHostReverseProxy(target)
+	forwarder.Transport = &http.Transport{DisableKeepAlives: true} // llama.cpp closes the connection of a stream.
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		request.Body = io.NopCloser(strings.NewReader(readBody(request)))
+		if request.URL.Path == "/completion" && requestCount.Add(1) <= failureCount {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		forwarder.ServeHTTP(writer, request)
+	}))
+	t.Cleanup(proxy.Close)
+	config.URL, config.MeasureCancelDelay = proxy.URL, false
+	b := newFixture(t, config, 2, time.Second).backend
+	require.Eventually(t, func() bool { return b.checkHealth(t.Context()) == nil }, time.Minute, 20*time.Millisecond)
+	return b.learnServer(t.Context())
+}
+
+func TestLlamaServerIsServedWithoutACompletionRoute(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, learnProxiedServer(t, math.MaxInt64))
+}
+
+func TestTransientFailureDoesNotSkipTheSpeculationCheck(t *testing.T) {
+	t.Parallel()
+	require.ErrorContains(t, learnProxiedServer(t, 1, "--spec-default"), "shows other tenants' prompts")
+}
+
+func TestSharedSpeculationIsRefusedWithoutACompletionRoute(t *testing.T) {
+	t.Parallel()
+	const reason = "a server with --spec-default is accepted"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		require.Error(t, learnProxiedServer(t, math.MaxInt64, "--spec-default"), reason)
+	})
 }
 
 func startSpeculativeFixture(t *testing.T) *fixture {
