@@ -104,9 +104,13 @@ func TestLongPrefillsDoNotMakeWorkersReturnRequests(t *testing.T) {
 	t.Logf("%d of %d requests were returned, in batches of %v", rejectedCount, requestCount, batchSizes)
 	// An alarm has a duration, in which two requests arrive at rateRPS. A process that was
 	// descheduled sends its backlog at once, and a worker with an alarm must reject all of it.
+	loggedCount, backlogCount := 0, 0
 	for _, size := range batchSizes {
-		rejectedCount -= max(size-2, 0)
+		loggedCount += size
+		backlogCount += max(size-2, 0)
 	}
+	// A fenced record that jobs_rejected_total does not include must not reduce rejectedCount.
+	rejectedCount -= max(backlogCount-max(loggedCount-rejectedCount, 0), 0)
 	assert.LessOrEqual(t, rejectedCount, 8, "two alarms on each worker, each for at most two requests")
 }
 
