@@ -18,6 +18,6 @@
 - **Cost.** A keyless request of over 250 ms ends one round trip later if its link is quiet. The 8 clients of a gateway that is cut off from all nodes for 5 s get 502, unbilled,
   as those of running jobs do: no node can tell that gateway from a dead one within the 3 s. The leader also counted a withheld job's slots as used (`bug-withheld-jobs-kept-their-slots.md`).
 - **Open.** A gateway can die after its last frame and before its response. No protocol closes that: the bill must commit before the response is written.
-  A `Ping` for every completion would remove only the 250 ms, which apply if no connection is closed, and would add a round trip to the shortest requests. It was built later, and is not included (`bug-keyless-completion-at-the-start-of-a-pause.md`).
+  The 250 ms were removed later: every keyless completion now waits for a frame (`bug-keyless-completion-at-the-start-of-a-pause.md`).
 - **Test.** `TestKeylessJobThatCompletesAfterItsGatewayDiedIsNotBilled`, `TestKeylessJobOfASilentGatewayIsNotBilled`, `TestWithheldCompletionReachesAWaitingClient`.
-  For the regressions: `TestOrphanWhoseResultWasSentIsBilled`, `TestCompletionOfAnOrphanIsReportedWithoutAnotherStop`. `TestKeylessJobThatCompletesAsItsGatewayDiesIsNotBilled` is expected to fail.
+  For the regressions: `TestOrphanWhoseResultWasSentIsBilled`, `TestCompletionOfAnOrphanIsReportedWithoutAnotherStop`. `TestKeylessJobWhoseGatewayDiesAfterItsConfirmationIsNotBilled` is expected to fail.

@@ -15,7 +15,6 @@ const orphanSilenceTimeout = 1250 * time.Millisecond
 
 // HandleDispatch starts an assignment, attaches to it, or replays its result. It does not retain dispatch.
 func (h *Host) HandleDispatch(now protocol.Time, session *Session, dispatch *protocol.Dispatch) {
-	session.lastFrameAt = now
 	h.applyAcks(now, session, dispatch.Acks)
 	h.HandleDetach(session, dispatch.Handle)
 	target, assignment := attachment{session, dispatch.Handle}, &dispatch.Assignment

@@ -29,6 +29,7 @@ func TestOrphanWhoseResultWasSentIsBilled(t *testing.T) {
 		f.advanceTime(time.Second) // A Session takes the time 0 for no Ping.
 		f.sendDispatch(1, asKeylessStream)
 		f.completeJob(1)
+		f.sendPong(t)
 		if isReset {
 			f.Session.Close()
 		}
@@ -43,6 +44,7 @@ func TestCompletionOfAnOrphanIsReportedWithoutAnotherStop(t *testing.T) {
 	f.sendDispatch(1, asKeylessStream)
 	f.sendStop(1, protocol.StopOrphan)
 	f.completeJob(1)
+	f.sendPong(t)
 	require.Equal(t, protocol.JobFinished, f.StopReplies[len(f.StopReplies)-1].State)
 }
 
@@ -53,6 +55,9 @@ func TestCompletedOrphanIsBilledIfItsClientCanGetIt(t *testing.T) {
 			f.advanceTime(time.Second) // A Session takes the time 0 for no Ping.
 			f.sendDispatch(1, func(d *protocol.Dispatch) { d.IsKeyless = scenario != "keyed" })
 			f.completeJob(1)
+			if scenario != "keyed" {
+				f.sendPong(t)
+			}
 			var responsive *core.Session
 			switch scenario {
 			case "keyed":

@@ -84,7 +84,7 @@ func (h *Host) Complete(now protocol.Time, job *Job, completion Completion) {
 	case job.awaitsAcks():
 		job.phase = phaseAwaitingAcks
 		h.setJobDeadline(job, now.Add(ackTimeout))
-	case outcome.Cause == protocol.CodeNone && job.needsClientConfirmation(now):
+	case outcome.Cause == protocol.CodeNone && job.needsClientConfirmation():
 		h.withholdCompletion(now, job, body)
 	default:
 		h.finishJob(now, job, body)

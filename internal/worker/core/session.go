@@ -43,8 +43,7 @@ type Session struct {
 	// probedAt is the time of the latest Ping, or 0 if any frame has followed it. silence is the result of probeGateway.
 	probedAt protocol.Time
 	silence  time.Duration
-	// lastFrameAt is the time of a gateway's latest frame. unconfirmedHandles have completions that wait for the next.
-	lastFrameAt        protocol.Time
+	// unconfirmedHandles have completions that wait for the gateway's next frame.
 	unconfirmedHandles []uint64
 	// resumedAt is the time of the latest protocol.FrameResumeStart, or 0 if protocol.FrameResumeEnd has followed it.
 	resumedAt protocol.Time
@@ -102,7 +101,7 @@ func (emptyPayload) Code(*codec.Coder) {}
 
 // HandleGatewayFrame decodes and handles a frame from a gateway. After an error, close the connection.
 func (h *Host) HandleGatewayFrame(now protocol.Time, session *Session, frame protocol.Frame, payload []byte) error {
-	session.probedAt, session.lastFrameAt = 0, now
+	session.probedAt = 0
 	switch frame {
 	case protocol.FrameDispatch:
 		session.decoder = codec.NewDecoder(payload)

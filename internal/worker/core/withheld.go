@@ -2,18 +2,13 @@ package core
 
 import (
 	"slices"
-	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
-// A completion is billed, and only its own gateway can deliver that of a keyless job. So if that gateway or its client
-// may be gone, the completion is withheld: the job frees its slots, also at the leader, but stays open. No peer has
+// A completion is billed, and only its own gateway can deliver that of a keyless job. So the completion is withheld
+// until that gateway's next frame: the job frees its slots, also at the leader, but stays open. No peer has
 // a final outcome, so a Stop can still fail the job, and a Dispatch can still complete it.
-
-// maxUnconfirmedSilence is the age of a gateway's last frame up to which it counts as alive without a Ping.
-// A shorter job therefore never waits for one.
-const maxUnconfirmedSilence = 250 * time.Millisecond
 
 // withheldCompletion is the state of a job in phaseWithheld.
 type withheldCompletion struct {
@@ -25,14 +20,8 @@ type withheldCompletion struct {
 func (j *Job) dependsOnItsGateway() bool { return j.isKeyless && !j.hasKeyedDuplicate }
 
 // needsClientConfirmation reports whether the job's completion must be withheld.
-func (j *Job) needsClientConfirmation(now protocol.Time) bool {
-	if !j.dependsOnItsGateway() || j.departureReason == protocol.StopCancelBilled {
-		return false
-	}
-	return j.departureReason != protocol.StopNone || !slices.ContainsFunc(j.attachments, func(target attachment) bool {
-		return !target.session.isClosed() && now.Sub(target.session.lastFrameAt) <= maxUnconfirmedSilence &&
-			!j.mayHaveUnreadDisconnect(target)
-	})
+func (j *Job) needsClientConfirmation() bool {
+	return j.dependsOnItsGateway() && j.departureReason != protocol.StopCancelBilled
 }
 
 // mayHaveUnreadDisconnect reports whether target's gateway is still reading its input from a pause during the job.

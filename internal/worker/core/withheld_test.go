@@ -24,6 +24,10 @@ func newWithheldFixture(t *testing.T) *fixture {
 	return f
 }
 
+func (f *fixture) sendPong(t *testing.T) {
+	require.NoError(t, f.host.HandleGatewayFrame(f.now, f.Session, protocol.FramePong, nil))
+}
+
 func TestKeylessJobThatCompletesAfterItsGatewayDiedIsNotBilled(t *testing.T) {
 	f := newFixture(core.NewDefaultLimits(), 1, 0)
 	f.sendDispatch(1, withoutKey)
@@ -104,27 +108,31 @@ func TestAbortJobsEndsAWithheldJob(t *testing.T) {
 }
 
 func TestKeylessJobThatCompletesAsItsGatewayDiesIsNotBilled(t *testing.T) {
-	const reason = "a result that no client can fetch is billed"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		f := newFixture(core.NewDefaultLimits(), 1, 0)
-		f.sendDispatch(1, withoutKey)
-		f.advanceTime(100 * time.Millisecond)
-		f.completeJob(1)
-		require.False(t, f.resolveOrphan(t).Billed, reason)
-	})
+	f := newFixture(core.NewDefaultLimits(), 1, 0)
+	f.sendDispatch(1, withoutKey)
+	f.advanceTime(100 * time.Millisecond)
+	f.completeJob(1)
+	require.False(t, f.resolveOrphan(t).Billed)
 }
 
 func TestKeylessJobThatCompletesAsItsGatewayPausesIsNotBilled(t *testing.T) {
-	const reason = "a client that left during the pause, before the completion, is billed"
+	f := newFixture(core.NewDefaultLimits(), 1, 0)
+	f.sendDispatch(1, withoutKey)
+	f.advanceTime(200 * time.Millisecond)
+	f.completeJob(1)
+	f.advanceTime(100 * time.Millisecond)
+	require.NoError(t, f.host.HandleGatewayFrame(f.now, f.Session, protocol.FrameResumeStart, nil))
+	f.sendDeparture(t, 1, protocol.StopCancelUnbilled)
+	f.sendStop(1, protocol.StopCancelUnbilled)
+	require.False(t, f.resolveOrphan(t).Billed)
+}
+
+func TestKeylessJobWhoseGatewayDiesAfterItsConfirmationIsNotBilled(t *testing.T) {
+	const reason = "a result that no client can fetch is billed"
 	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		f := newFixture(core.NewDefaultLimits(), 1, 0)
-		f.sendDispatch(1, withoutKey)
-		f.advanceTime(200 * time.Millisecond)
-		f.completeJob(1)
-		f.advanceTime(100 * time.Millisecond)
-		require.NoError(t, f.host.HandleGatewayFrame(f.now, f.Session, protocol.FrameResumeStart, nil))
-		f.sendDeparture(t, 1, protocol.StopCancelUnbilled)
-		f.sendStop(1, protocol.StopCancelUnbilled)
+		f := newWithheldFixture(t)
+		f.sendPong(t)
+		f.Session.Close()
 		require.False(t, f.resolveOrphan(t).Billed, reason)
 	})
 }
@@ -205,7 +213,9 @@ func TestResumingGatewayConfirmsNoEarlierJob(t *testing.T) {
 	require.Empty(t, f.Results)
 	f.sendDispatch(3, withoutKey)
 	f.completeJob(3)
-	require.True(t, f.Results[3].Outcome.Billed, "a job from after the pause does not wait")
+	sendFrame(protocol.FramePong)
+	require.True(t, f.Results[3].Outcome.Billed, "a job from after the pause does not wait for FrameResumeEnd")
+	require.Len(t, f.Results, 1)
 
 	f.sendDeparture(t, 1, protocol.StopCancelUnbilled)
 	sendFrame(protocol.FrameResumeEnd)
