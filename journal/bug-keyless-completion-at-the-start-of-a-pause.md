@@ -16,6 +16,7 @@
 
 - **Cost:** One round trip between gateway and worker for each keyless request, or less if another frame arrives first. The leader learns of the free slot that much later.
   The last two rows show neither harm to deadlines nor its absence: the machine's load average reached 69, and both builds missed deadlines.
+  Three more alternating runs on 13 less busy cores, on loopback at 10,000 requests/s, had medians of 68 to 74 ms before and 70 to 73 ms after. One run of each build had about 1,600 late requests, and the others none.
   From reading, a short job now shares two costs of a longer one. If its gateway pauses before that frame, it also waits for the resume period.
   If `request_timeout` passes or its worker fails during the wait, it fails, unbilled.
 - **Open:** A gateway can die between its confirmation and its response (`bug-keyless-completion-after-gateway-death.md`). `TestKeylessJobWhoseGatewayDiesAfterItsConfirmationIsNotBilled` is expected to fail.
