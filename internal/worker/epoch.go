@@ -36,6 +36,9 @@ func (a *agent) keepUnfetchedResults(handover *Handover) {
 	if a.config.DataDirectory != "" {
 		err := a.saveResults()
 		if err == nil {
+			if err := a.takeover.removeLoadedFiles(); err != nil {
+				a.config.Logger.Error("cannot remove the saved results", "error", err)
+			}
 			handover.newEpoch.IsRestartRequired = handover.isDrained
 			return
 		}

@@ -54,3 +54,27 @@ func TestLegacyResultIsMatchedWithoutClocks(t *testing.T) {
 		require.Equal(t, "old", readOutput(a, read), reason)
 	})
 }
+
+func TestSavedResultsSurviveTheStartOfASmallerCount(t *testing.T) {
+	const reason = "a starting process removes the results of names that it does not host"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		directory := t.TempDir()
+		saveResultAndExit(t, loadAgentWithCount(t, directory, 4))
+		loadAgentWithCount(t, directory, 2)
+		require.True(t, loadAgentWithCount(t, directory, 4).host.HasUnfetchedResult(), reason)
+	})
+}
+
+func TestDrainedWorkerDoesNotWaitForAProcessWithOtherNames(t *testing.T) {
+	const reason = "the worker waits for a process that has no results for it"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		directory := t.TempDir()
+		drained := loadAgentWithCount(t, directory, 2)
+		loadAgentWithCount(t, directory, 4)
+		drained.loadPredecessorResults()
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		drained.waitForClients(ctx, true, func() bool { return false })
+		require.NoError(t, ctx.Err(), reason)
+	})
+}

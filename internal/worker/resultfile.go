@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -66,6 +67,16 @@ func newResultFiles(config *Config) resultFiles {
 // newUniquePath returns a path with prefix that sorts after those of earlier calls, unless the clock has gone back.
 func newUniquePath(prefix string) string {
 	return fmt.Sprintf("%s-%016x-%016x", prefix, time.Now().UnixNano(), rand.Uint64())
+}
+
+// workerCountSeparator precedes the writer's Config.Count at the end of a path of saveResults.
+const workerCountSeparator = "-count-"
+
+// parseWorkerCount returns 0 if path has no count.
+func parseWorkerCount(path string) int {
+	_, suffix, _ := strings.Cut(filepath.Base(path), workerCountSeparator)
+	count, _ := strconv.Atoi(suffix)
+	return count
 }
 
 // listPaths returns the existing paths with prefix, in ascending order.
@@ -152,10 +163,13 @@ func removeResultFile(path string) error {
 
 // writeResultFile writes results to a new file with prefix. Without results, it returns an empty path.
 func (a *agent) writeResultFile(prefix, logMessage string, results []core.UnfetchedResult) (path string, err error) {
+	return a.writeResultsToPath(newUniquePath(prefix), logMessage, results)
+}
+
+func (a *agent) writeResultsToPath(path, logMessage string, results []core.UnfetchedResult) (string, error) {
 	if len(results) == 0 {
 		return "", nil
 	}
-	path = newUniquePath(prefix)
 	a.config.Logger.Info(logMessage, "path", path, "count", len(results))
 	return path, atomicfile.WriteFunc(path, 0o600, func(file io.Writer) error { return writeResults(file, results) })
 }
@@ -192,7 +206,8 @@ func (a *agent) readResultFile(path string) ([]core.UnfetchedResult, error) {
 func (a *agent) saveResults() error {
 	var results []core.UnfetchedResult
 	a.Update(func(now protocol.Time, host *core.Host) { results = host.ListUnfetchedResults(now) })
-	path, err := a.writeResultFile(a.files.unfetched, unfetchedLogMessage, results)
+	path := newUniquePath(a.files.unfetched) + workerCountSeparator + strconv.Itoa(a.config.Count)
+	path, err := a.writeResultsToPath(path, unfetchedLogMessage, results)
 	if err != nil {
 		return err
 	}
@@ -273,7 +288,8 @@ func (a *agent) loadResultsLocked(includesLegacy bool) error {
 	}
 	a.restoreResults(unfetched, fetched)
 	// A failed start must leave the unfetched results, so their files are removed last.
-	a.takeover.loadedPaths = slices.Concat(a.takeover.loadedPaths, fetchedPaths, unfetchedPaths)
+	a.takeover.loadedPaths = append(a.takeover.loadedPaths, fetchedPaths...)
+	a.recordUnfetchedPathsLocked(unfetchedPaths)
 	if a.takeover.loadsWithoutRemoval {
 		return nil
 	}
@@ -290,6 +306,18 @@ func (a *agent) loadResultsLocked(includesLegacy bool) error {
 	}
 	a.takeover.loadedPaths = nil
 	return nil
+}
+
+// recordUnfetchedPathsLocked adds each path to loadedPaths or to retainedPaths. It requires takeoverState.mutex.
+func (a *agent) recordUnfetchedPathsLocked(paths []string) {
+	state := &a.takeover
+	for _, path := range paths {
+		if state.hasName.Load() && parseWorkerCount(path) > max(a.config.Count, 1) {
+			state.retainedPaths = append(state.retainedPaths, path)
+		} else {
+			state.loadedPaths = append(state.loadedPaths, path)
+		}
+	}
 }
 
 // restoreResults holds the agent's mutex for one result at a time, because jobs and heartbeats wait for it.

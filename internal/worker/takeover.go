@@ -34,6 +34,9 @@ type takeoverState struct {
 	// loadedPaths are the files that are loaded and not yet removed.
 	loadedPaths []string
 	lock        processLock
+	// retainedPaths are loaded files that a concurrent process with a larger --count saved. They are not removed,
+	// because only its next process can serve the results of the additional names.
+	retainedPaths []string
 	// savedPath is the file of the last saveResults, whose results are also in memory.
 	savedPath string
 	// copiedPaths are the files of copyResultsLocked, which has handled a supersededCount of handledSupersededCount.
@@ -47,7 +50,8 @@ type takeoverState struct {
 
 // isKnownPath reports whether this process has written or loaded the file, and so must not load it.
 func (s *takeoverState) isKnownPath(path string) bool {
-	return path == s.savedPath || slices.Contains(s.copiedPaths, path) || slices.Contains(s.loadedPaths, path)
+	return path == s.savedPath || slices.Contains(s.copiedPaths, path) || slices.Contains(s.loadedPaths, path) ||
+		slices.Contains(s.retainedPaths, path)
 }
 
 // markSaved adds result to savedWindows, and reports whether it was there.

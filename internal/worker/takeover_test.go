@@ -325,3 +325,59 @@ func TestLargeResultFileIsSyncedInParts(t *testing.T) {
 	require.NoError(t, writeResults(file, []core.UnfetchedResult{result, result}))
 	require.Equal(t, 2, file.count)
 }
+
+// loadAgentWithCount returns a process that has one of its workerCount names.
+func loadAgentWithCount(t *testing.T, directory string, workerCount int) *agent {
+	a := loadAgent(t, directory, "cluster", "w")
+	a.config.Count = workerCount
+	a.loadResultsAfterTakeover([]protocol.Lease{{State: protocol.LeaseGranted}})
+	return a
+}
+
+// saveResultAndExit leaves the file of a graceful stop with one result.
+func saveResultAndExit(t *testing.T, a *agent) {
+	result := newSavedResult("body")
+	a.host.RestoreResult(&result)
+	require.NoError(t, a.saveResults())
+	a.takeover.releaseLock()
+}
+
+func TestProcessLeavesTheSavedResultsOfALargerCount(t *testing.T) {
+	for _, isStopping := range []bool{false, true} {
+		for writerCount, isRetained := range map[int]bool{1: false, 2: false, 4: true} {
+			directory := t.TempDir()
+			reader := loadAgentWithCount(t, directory, 2)
+			if isStopping {
+				reader.takeover.disableLoading()
+				reader.takeover.enableLoadingWithoutRemoval()
+			}
+			saveResultAndExit(t, loadAgentWithCount(t, directory, writerCount))
+			reader.loadPredecessorResults()
+			require.True(t, reader.host.HasUnfetchedResult())
+			reader.host.RemoveResults()
+			reader.loadPredecessorResults()
+			require.False(t, reader.host.HasUnfetchedResult(), "the file is loaded once")
+			require.False(t, reader.host.MayLackResults)
+			require.NoError(t, reader.takeover.removeLoadedFiles())
+			require.Equal(t, isRetained, loadAgentWithCount(t, directory, writerCount).host.HasUnfetchedResult(),
+				"isStopping %t, writerCount %d", isStopping, writerCount)
+		}
+	}
+}
+
+func TestEpochChangeDoesNotReloadFetchedResults(t *testing.T) {
+	directory := t.TempDir()
+	drained := loadAgentWithCount(t, directory, 0)
+	drained.takeover.disableLoading()
+	drained.takeover.enableLoadingWithoutRemoval()
+	saveResultAndExit(t, loadAgent(t, directory, "cluster", "w"))
+	drained.loadPredecessorResults()
+	drained.host.RemoveResults()
+	unfetched := newSavedResult("unfetched")
+	unfetched.Key.Ticket++
+	drained.host.RestoreResult(&unfetched)
+	require.Empty(t, drained.leaveEpoch().results)
+	results := loadAgent(t, directory, "cluster", "w").host.ListUnfetchedResults(0)
+	require.Len(t, results, 1)
+	require.Equal(t, unfetched.Key, results[0].Key)
+}
