@@ -23,3 +23,6 @@
   Any frame confirms, even one that was in transit at the completion, so a slow link widens that interval.
 - **Test:** `TestKeylessJobThatCompletesAsItsGatewayPausesIsNotBilled`, `TestKeylessJobThatCompletesAsItsGatewayDiesIsNotBilled`. Four tests now send a `Pong` after the completion, and keep their assertions:
   `TestOrphanWhoseResultWasSentIsBilled`, `TestCompletionOfAnOrphanIsReportedWithoutAnotherStop`, `TestCompletedOrphanIsBilledIfItsClientCanGetIt` and `TestResumingGatewayConfirmsNoEarlierJob`.
+- **Review:** An independent tester (a model) found no new wrong bill, and measured these costs for short keyless requests. The fix stays, because the wrong bill was worse.
+  With a round trip of 40 ms, the median rose from 155 to 194 ms, and on a starved gateway from 582 to 1,021 ms. If the gateway was paused and cut off for 4 s, all 32 failed, unbilled.
+  After a pause of 4 s, the slowest took 5.1 s instead of 4.1 s. `TestResumePeriodDelaysNoJobWhoseClientWaits` is expected to fail for that.

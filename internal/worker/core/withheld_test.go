@@ -267,3 +267,15 @@ func TestResumingGatewayConfirmsALaterJob(t *testing.T) {
 	require.NoError(t, f.host.HandleGatewayFrame(f.now, f.Session, protocol.FrameResumeEnd, nil))
 	require.True(t, f.Results[1].Outcome.Billed)
 }
+
+func TestResumePeriodDelaysNoJobWhoseClientWaits(t *testing.T) {
+	const reason = "the completion waits for FrameResumeEnd"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		f := newWithheldFixture(t)
+		f.advanceTime(2 * time.Second)
+		for _, frame := range []protocol.Frame{protocol.FrameResumeStart, protocol.FramePong} {
+			require.NoError(t, f.host.HandleGatewayFrame(f.now, f.Session, frame, nil))
+		}
+		require.NotEmpty(t, f.Results, reason)
+	})
+}
