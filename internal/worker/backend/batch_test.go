@@ -47,7 +47,7 @@ func TestCancelledBatchKeepsItsSlotsAndStopsAfterOnePart(t *testing.T) {
 		config := startMock(t, func(writer http.ResponseWriter, request *http.Request) {
 			inputCount.Add(gjson.Get(readBody(request), "input.#").Int())
 			server.waitForRelease(request)
-			writeFlushed(writer, `{"data":[{"index":0}]}`)
+			writeFlushed(writer, `{"data":[{"index":0,"embedding":[1]}]}`)
 		}, map[string]http.HandlerFunc{progressPath: server.serveProgress})
 		f := startFixture(t, config, 2, 0)
 		id := f.submitRequest(protocol.EndpointEmbeddings, batchRequest)
@@ -67,7 +67,7 @@ func TestBatchWithAFailedPartIsNotBilled(t *testing.T) {
 		if strings.Contains(readBody(request), "fifth") {
 			writer.WriteHeader(http.StatusServiceUnavailable)
 		}
-		writeFlushed(writer, `{"data":[{"index":0}],"usage":{"prompt_tokens":2}}`)
+		writeFlushed(writer, `{"data":[{"index":0,"embedding":[1]}],"usage":{"prompt_tokens":2}}`)
 	}, map[string]http.HandlerFunc{"/slots": new(engine).serveProgress})
 	f := startFixture(t, config, 2, 0)
 	result, _ := f.waitForResult(f.submitRequest(protocol.EndpointEmbeddings, batchRequest))
@@ -80,7 +80,7 @@ func TestBatchStaysWithinTheSlotsOfAnyServer(t *testing.T) {
 		var inputCount atomic.Int64
 		config := startMock(t, func(writer http.ResponseWriter, request *http.Request) {
 			inputCount.CompareAndSwap(0, gjson.Get(readBody(request), "input.#").Int())
-			writeFlushed(writer, `{"data":[{"index":0}]}`)
+			writeFlushed(writer, `{"data":[{"index":0,"embedding":[1]}]}`)
 		}, nil)
 		f := startFixture(t, config, 2, 0)
 		f.waitForResult(f.submitRequest(protocol.EndpointEmbeddings, batchRequest))
@@ -92,7 +92,7 @@ func TestEmbeddingModelOfLlamaCppIsRecognizedWithoutSlots(t *testing.T) {
 	var partCount atomic.Int64
 	f := startFixture(t, startMock(t, func(writer http.ResponseWriter, _ *http.Request) {
 		partCount.Add(1)
-		writeFlushed(writer, `{"data":[{"index":0}]}`)
+		writeFlushed(writer, `{"data":[{"index":0,"embedding":[1]}]}`)
 	}, map[string]http.HandlerFunc{"/props": func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Query().Get("model") == "m" { // A router has no settings of its own.
 			serveLlamaCppProperties(writer, request)

@@ -65,8 +65,10 @@ func (d *document) isOllamaToolCall() bool {
 		gjson.Get(d.object, "system_fingerprint").Str == "fp_ollama"
 }
 
-// hasEmbedding reports whether "data" has a row.
-func (d *document) hasEmbedding() bool { return gjson.Get(d.object, "data.0").IsObject() }
+// hasEmbedding reports whether the first row of "data" has an embedding.
+func (d *document) hasEmbedding() bool {
+	return gjson.Get(d.object, "data.0.embedding").Type != gjson.Null
+}
 
 // edits are changes to the members of a document. model and usage are JSON values, or "" for no change.
 type edits struct {

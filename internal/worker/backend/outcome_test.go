@@ -243,7 +243,7 @@ func TestResponseWithoutAChoiceIsNotBilled(t *testing.T) {
 }
 
 func TestResponseWithoutAnEmbeddingIsNotBilled(t *testing.T) {
-	for _, response := range []string{`{}`, `{"data":null}`, `{"data":[],"usage":{"prompt_tokens":7}}`} {
+	for _, response := range []string{`{}`, `{"data":null}`, `{"data":[{}]}`, `{"data":[{"embedding":null}]}`, `{"data":[],"usage":{"prompt_tokens":7}}`} {
 		f := startFixture(t, startMock(t, func(writer http.ResponseWriter, _ *http.Request) {
 			writeFlushed(writer, response)
 		}, nil), 1, 0)

@@ -26,7 +26,7 @@ func startReplaceableServer(t *testing.T) (*replaceableServer, *fixture) {
 	config := startMock(t, func(writer http.ResponseWriter, request *http.Request) {
 		readBody(request)
 		server.waitForRelease(request)
-		writeFlushed(writer, `{"data":[{"index":0}]}`)
+		writeFlushed(writer, `{"data":[{"index":0,"embedding":[1]}]}`)
 	}, map[string]http.HandlerFunc{
 		"/slots": server.serveProgress,
 		"/props": func(writer http.ResponseWriter, _ *http.Request) {
