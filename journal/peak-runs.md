@@ -167,3 +167,14 @@ The same on a later build. Late requests are those of all phases.
 | `53baa05` | 5 | Pass | 0 | 4 | 47 | 227 |
 
 The release passed with a longer wait than that of the new build's failed run, so the wait alone does not explain that failure. The median CPU time of a whole run differed by 0.4%.
+
+The same near the release. No run missed a floor, and the median CPU time again differed by 0.4%.
+
+| Build | Wait for the host's CPUs, s | Verdict | Late requests | Added p99, ms | Longest stall of the leader kill, ms |
+|---|---|---|---|---|---|
+| `1f7e783` | 184 | P7 failed | 49,808 | 345 | 705 |
+| `a86aa8b` | 16 | Pass | 0 | 51 | 144 |
+| `1f7e783` | 69 | Pass | 0 | 62 | 184 |
+| `a86aa8b` | 38 | Pass | 0 | 52 | 196 |
+| `1f7e783` | 22 | Pass | 0 | 47 | 163 |
+| `a86aa8b` | 41 | Pass | 1,643 | 61 | 378 |
