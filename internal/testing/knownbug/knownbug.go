@@ -9,9 +9,10 @@
 //		})
 //	}
 //
-// The section "Known issues" of README.md must name the top-level test function in backticks; a test
-// of this package compares the two. With FLOORGUARD_SHOW_KNOWN_BUGS=1, a marked test runs as an
-// ordinary one, and so shows its bug.
+// The section "Known issues" of README.md must name the top-level test function in backticks, or, for
+// the behaviour of a model server or a proxy, docs/model-servers.md or docs/deployment.md. A test of this
+// package compares the lists. With FLOORGUARD_SHOW_KNOWN_BUGS=1, a marked test runs as an ordinary one,
+// and so shows its bug.
 package knownbug
 
 import (

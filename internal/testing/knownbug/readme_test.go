@@ -15,6 +15,8 @@ import (
 var (
 	listedTestPattern   = regexp.MustCompile("`(Test\\w+)`")
 	functionNamePattern = regexp.MustCompile(`^\w*`)
+	// thirdPartyLimitPages list the expected failures that a model server or a proxy causes.
+	thirdPartyLimitPages = []string{"docs/model-servers.md", "docs/deployment.md"}
 )
 
 func TestReadmeListsExactlyTheMarkedTests(t *testing.T) {
@@ -41,10 +43,15 @@ func TestReadmeListsExactlyTheMarkedTests(t *testing.T) {
 	_, section, isFound := strings.Cut(string(readme), "\n## Known issues\n")
 	require.True(t, isFound, "README.md has no section Known issues")
 	section, _, _ = strings.Cut(section, "\n## ")
+	for _, path := range thirdPartyLimitPages {
+		page, err := fs.ReadFile(repository, path)
+		require.NoError(t, err)
+		section += string(page)
+	}
 	listed := map[string]bool{}
 	for _, match := range listedTestPattern.FindAllStringSubmatch(section, -1) {
 		listed[match[1]] = true
 	}
 	require.ElementsMatch(t, slices.Collect(maps.Keys(marked)), slices.Collect(maps.Keys(listed)),
-		"list A has the marked tests, and list B those in README.md")
+		"list A has the marked tests, and list B those in README.md and in %v", thirdPartyLimitPages)
 }
