@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	protocolVersion  = 6
+	protocolVersion  = 7
 	handshakeTimeout = 5 * time.Second
 	readBufferBytes  = 4096
 	// warningBurst is the count of failed handshakes that are all logged. A refused peer redials 5 times a second.

@@ -47,7 +47,7 @@ type ShardReplay struct {
 	Completed   uint64           `json:"completed"`
 	Failed      uint64           `json:"failed"`
 	OpenTickets int              `json:"open_tickets"`
-	// StateHash is the SHA-256 of the ledger's snapshot without Gateway.IsFinal, equal on all replicas at LastIndex.
+	// StateHash is the SHA-256 of the ledger's snapshot, equal on all replicas at LastIndex.
 	StateHash string `json:"state_hash"`
 }
 
@@ -179,9 +179,7 @@ func (s *shardReplayer) run(ctx context.Context, segments []Segment) (err error)
 	if len(segments) > 0 {
 		s.LastIndex = segments[len(segments)-1].LastIndex
 	}
-	snapshot := s.ledger.Snapshot()
-	snapshot.ClearFinalFlags() // A log keeps the hash that 0.3.0 computes for it.
-	hash := sha256.Sum256(codec.Append(nil, snapshot))
+	hash := sha256.Sum256(codec.Append(nil, s.ledger.Snapshot()))
 	s.OpenTickets, s.StateHash = s.ledger.GetOpenTicketCount(), hex.EncodeToString(hash[:])
 	return nil
 }

@@ -26,18 +26,6 @@ func TestReplayRebuildsTheLedgers(t *testing.T) {
 	}
 }
 
-func TestStateHashOmitsAGatewaysFinalFlag(t *testing.T) {
-	computeHash := func(isFinal bool) string {
-		history := audittest.NewHistory(1, 1, 1, 5)
-		history.Shards[0].AppendEntry(getTime(1), gatewayRecord,
-			&record.Counts{Counts: protocol.Counts{From: audittest.Start, Through: audittest.Start, Final: isFinal}})
-		replay, err := openHistory(t, history).Replay(t.Context())
-		require.NoError(t, err)
-		return replay.Shards[0].StateHash
-	}
-	require.Equal(t, computeHash(false), computeHash(true))
-}
-
 // changeReservations publishes new reservations for the two contracts.
 func changeReservations(history *audittest.History, now protocol.Time, first, second uint32) {
 	contracts := append([]catalog.Contract(nil), history.Catalog.Plans[0].Contracts...)

@@ -6,7 +6,6 @@ package catalog
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -14,18 +13,18 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
-// A change has the earliest format that holds its fields.
+// A change is always encoded in formatVersion. Version 10 adds Worker.RemotePredecessor.
 const (
-	formatVersion          = 1
+	firstFormatVersion     = 1
 	silencesFormatVersion  = 2
 	suspectsFormatVersion  = 3
-	restoreFormatVersion   = 4  // adds Restore, Ownerships, ChecksReservations, 8 predecessors and PrefillTokenTime
-	fencingFormatVersion   = 5  // adds the fencing tokens, Worker.ResultRetention and Worker.Predecessors
-	heldSlotsFormatVersion = 6  // adds HeldSlots, and key IDs of over 32 bits
-	tenantIDsFormatVersion = 7  // adds TenantIDsEpoch
-	creationsFormatVersion = 8  // adds ShardCreations
-	unmergedFormatVersion  = 9  // adds UnmergedShards, and gaps in the tenant and model IDs
-	latestFormatVersion    = 10 // adds Worker.RemotePredecessor
+	restoreFormatVersion   = 4 // adds Restore, Ownerships, ChecksReservations, 8 predecessors and PrefillTokenTime
+	fencingFormatVersion   = 5 // adds the fencing tokens, Worker.ResultRetention and Worker.Predecessors
+	heldSlotsFormatVersion = 6 // adds HeldSlots, and key IDs of over 32 bits
+	tenantIDsFormatVersion = 7 // adds TenantIDsEpoch
+	creationsFormatVersion = 8 // adds ShardCreations
+	unmergedFormatVersion  = 9 // adds UnmergedShards, and gaps in the tenant and model IDs
+	formatVersion          = 11
 )
 
 // Change is one control log entry. Each list holds the new values of the
@@ -81,29 +80,8 @@ type Change struct {
 // Code implements codec.Codable.
 func (h *Change) Code(c *codec.Coder) {
 	version := uint8(formatVersion)
-	if slices.ContainsFunc(h.Workers, Worker.hasRemotePredecessor) {
-		version = latestFormatVersion
-	} else if len(h.UnmergedShards) > 0 || h.hasIDOver16Bits() {
-		version = unmergedFormatVersion
-	} else if len(h.ShardCreations) > 0 {
-		version = creationsFormatVersion
-	} else if h.TenantIDsEpoch != 0 {
-		version = tenantIDsFormatVersion
-	} else if len(h.HeldSlots) > 0 || h.getMaxKeyID() > math.MaxUint32 {
-		version = heldSlotsFormatVersion
-	} else if len(h.FencingTokens)+len(h.SubjectTokens) > 0 ||
-		slices.ContainsFunc(h.Workers, Worker.needsRetentionFormat) {
-		version = fencingFormatVersion
-	} else if h.Restore.Epoch != 0 || h.ChecksReservations || len(h.Ownerships) > 0 ||
-		slices.ContainsFunc(h.Workers, Worker.needsRestoreFormat) {
-		version = restoreFormatVersion
-	} else if len(h.Suspects) > 0 {
-		version = suspectsFormatVersion
-	} else if len(h.Silences) > 0 {
-		version = silencesFormatVersion
-	}
 	codec.Uint(c, &version)
-	if version < formatVersion || version > latestFormatVersion {
+	if version < firstFormatVersion || version > formatVersion {
 		c.Fail()
 	}
 	codec.Uint(c, &h.Version)
@@ -174,19 +152,6 @@ func (h *Change) Code(c *codec.Coder) {
 	} else if c.IsDecoding() {
 		h.UnmergedShards = nil
 	}
-}
-
-func (h *Change) hasIDOver16Bits() bool {
-	return slices.ContainsFunc(h.Tenants, func(tenant Tenant) bool { return tenant.ID > math.MaxUint16 }) ||
-		slices.ContainsFunc(h.Models, func(model Model) bool { return model.ID > math.MaxUint16 })
-}
-
-func (h *Change) getMaxKeyID() protocol.KeyID {
-	id := max(h.Actor, h.Restore.Suspension.LastKeyID)
-	for index := range h.Keys {
-		id = max(id, h.Keys[index].ID)
-	}
-	return id
 }
 
 // Catalog is the control state after some change. The zero value is empty.

@@ -222,12 +222,6 @@ type Worker struct {
 	RemotePredecessor Predecessor
 }
 
-func (w Worker) hasRemotePredecessor() bool { return w.RemotePredecessor.ID != 0 }
-
-func (w Worker) needsRestoreFormat() bool { return w.PrefillTokenTime != 0 }
-
-func (w Worker) needsRetentionFormat() bool { return w.ResultRetention != 0 || len(w.Predecessors) > 0 }
-
 // CountsAsCapacity reports whether the worker's declared capacity backs reservations.
 func (w *Worker) CountsAsCapacity() bool {
 	return w.Liveness <= Silent && w.Health == protocol.WorkerHealthy && !w.Drained
@@ -242,9 +236,9 @@ func (w *Worker) Code(c *codec.Coder) {
 	codec.Uint(c, &w.Health)
 	codec.Uint(c, &w.Liveness)
 	hasVersion4Predecessors := false
-	hasRetention := w.needsRetentionFormat()
+	hasRetention := w.ResultRetention != 0 || len(w.Predecessors) > 0
 	hasPrefillTokenTime := w.PrefillTokenTime != 0
-	hasRemotePredecessor := w.hasRemotePredecessor()
+	hasRemotePredecessor := w.RemotePredecessor.ID != 0
 	codec.Flags(c, &w.Drained, &hasVersion4Predecessors, &hasPrefillTokenTime, &hasRetention, &hasRemotePredecessor)
 	codec.Duration(c, &w.MissedSince)
 	if hasPrefillTokenTime {

@@ -33,7 +33,6 @@ func TestSilencesChangeOnlyTheirWorkers(t *testing.T) {
 	assert.Equal(t, workers, before.Workers)
 
 	encoded := codec.Append(nil, new(catalog.Change))
-	assert.EqualValues(t, 1, encoded[0], "a change without silences keeps the first format")
 	require.NoError(t, codec.Decode(encoded, change))
 	assert.Empty(t, change.Silences)
 }

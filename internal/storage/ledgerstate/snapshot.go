@@ -12,8 +12,14 @@ import (
 
 // Version 1 has no retained generations, no Usage.EstimatedRequests and nothing about moves of tenants.
 // Version 3 adds the skipped decision IDs, Ticket.IsCancelRequested and RequestSize.EarlierReasoningTokens.
-// Version 4 adds RequestSize.MultibyteTokens and Gateway.IsFinal. Each of the two is written only if there are any.
-const firstSnapshotVersion, snapshotVersion, skippedSnapshotVersion, finalFlagSnapshotVersion = 1, 2, 3, 4
+// Version 4 adds RequestSize.MultibyteTokens and Gateway.IsFinal.
+// A snapshot is always encoded in snapshotVersion.
+const (
+	firstSnapshotVersion     = 1
+	skippedSnapshotVersion   = 3
+	finalFlagSnapshotVersion = 4
+	snapshotVersion          = 5
+)
 
 // Snapshot is an immutable copy of a ledger. Equal ledgers encode to equal bytes.
 type Snapshot struct {
@@ -84,13 +90,6 @@ func (s *State) Snapshot() *Snapshot {
 	return snapshot
 }
 
-// ClearFinalFlags clears each Gateway.IsFinal in s, which must not yet be shared.
-func (s *Snapshot) ClearFinalFlags() {
-	for index := range s.gateways {
-		s.gateways[index].IsFinal = false
-	}
-}
-
 // Restore builds a state from an encoded Snapshot.
 func Restore(data []byte) (State, error) {
 	var snapshot Snapshot
@@ -132,28 +131,14 @@ func (s *State) copyGateways() []Gateway {
 	return gateways
 }
 
-// selectVersion returns the earliest version from snapshotVersion on that holds the fields of s.
-func (s *Snapshot) selectVersion() uint8 {
-	if slices.ContainsFunc(s.gateways, func(gateway Gateway) bool { return gateway.IsFinal }) ||
-		slices.ContainsFunc(s.tickets, func(ticket Ticket) bool { return ticket.Size.MultibyteTokens != 0 }) {
-		return finalFlagSnapshotVersion
-	}
-	if len(s.skipped) > 0 || slices.ContainsFunc(s.tickets, func(ticket Ticket) bool {
-		return ticket.IsCancelRequested || ticket.Size.EarlierReasoningTokens != 0
-	}) {
-		return skippedSnapshotVersion
-	}
-	return snapshotVersion
-}
-
 // Code implements codec.Codable.
 func (s *Snapshot) Code(c *codec.Coder) {
 	// Indexes depend on where a replica restored from, so they are not stored.
 	s.tickets = slices.DeleteFunc(s.tickets, func(ticket Ticket) bool { return ticket.ID == 0 })
 	slices.SortFunc(s.tickets, func(a, b Ticket) int { return cmp.Compare(a.ID, b.ID) })
-	version := s.selectVersion()
+	version := uint8(snapshotVersion)
 	codec.Uint(c, &version)
-	if version < firstSnapshotVersion || version > finalFlagSnapshotVersion {
+	if version < firstSnapshotVersion || version > snapshotVersion {
 		c.Fail()
 	}
 	codec.Int(c, &s.Time)

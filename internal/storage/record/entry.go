@@ -14,11 +14,13 @@ import (
 // Counts.Uncounted, Counts.LateResponses, Shed.IsOversized or Shed.MayBeDuplicate,
 // and have no Cancel record. Versions 1 to 4 never set RequestSize.MultibyteTokens.
 // Versions 1 to 5 have no Plans.ModelIDs, and no model ID of over 16 bits.
+// Versions 1 to 6 have no Credit record.
 const (
 	firstFormatVersion  = 1
 	lastOldRulesVersion = 2
 	freedTicketsVersion = 4
-	formatVersion       = 6
+	creditsVersion      = 7
+	formatVersion       = 7
 )
 
 // Header starts each log entry. An entry decodes without any earlier state.
@@ -36,6 +38,8 @@ type Header struct {
 	HasOldRules bool
 	// OmitsFreedTickets is set by the decoder for versions 1 to 3, whose rules have no protocol.NewFreedTicketKey.
 	OmitsFreedTickets bool
+	// PredatesVersion7 is set by the decoder for versions 1 to 6, whose rules have no credits.
+	PredatesVersion7 bool
 }
 
 // deltaBase holds the values against which records code their fields.
@@ -68,6 +72,7 @@ func (b *deltaBase) codeHeader(c *codec.Coder, header *Header) {
 	b.hasOldRules = version <= lastOldRulesVersion
 	header.HasOldRules = b.hasOldRules
 	header.OmitsFreedTickets = version < freedTicketsVersion
+	header.PredatesVersion7 = version < creditsVersion
 	if !b.hasOldRules {
 		codec.Uint(c, &header.ArchiveGeneration)
 	}
@@ -130,7 +135,7 @@ type recordStorage struct {
 
 func newRecord(recordKind kind) Record {
 	records := []Record{new(Gateway), new(Decision), new(Assign), new(Unassign), new(Attach),
-		new(Outcome), new(Counts), new(Plans), new(Evict), new(LearnerMode), new(Cancel)}
+		new(Outcome), new(Counts), new(Plans), new(Evict), new(LearnerMode), new(Cancel), new(Credit)}
 	return records[slices.IndexFunc(records, func(record Record) bool { return record.getKind() == recordKind })]
 }
 

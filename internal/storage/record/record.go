@@ -30,6 +30,7 @@ const (
 	kindEvict
 	kindLearnerMode
 	kindCancel
+	kindCredit
 	kindCount
 )
 

@@ -82,6 +82,7 @@ func requireRecords(t *testing.T, entry []byte, records []record.Record) {
 	expectedHeader := sampleHeader
 	expectedHeader.HasOldRules = entry[0] < 3
 	expectedHeader.OmitsFreedTickets = entry[0] < 4
+	expectedHeader.PredatesVersion7 = entry[0] < 7
 	require.Equal(t, expectedHeader, header)
 	for _, expected := range records {
 		require.Equal(t, expected, decoder.Next())
@@ -114,17 +115,27 @@ func TestVersion2StaysReadable(t *testing.T) {
 	requireRecords(t, entry, newSampleRecords())
 }
 
-func TestVersion4StaysReadable(t *testing.T) {
-	entry := encodeSample() // It has no RequestSize.MultibyteTokens.
-	require.EqualValues(t, 6, entry[0])
-	entry[0] = 4
-	requireRecords(t, entry, newSampleRecords())
+func TestVersions4To6StayReadable(t *testing.T) {
+	// The sample has no field that versions 5 and 6 added.
+	entry, err := hex.DecodeString(
+		"0680d6b1c6e2a0b2068092f4010000000801010001010109000000000900014d0000000000000028f24701011000000005040500d00f" +
+			"bf0c018f3a2b7c4d4e5f8a9b0c1d2e3f4a5b0500000000000000d21f000100000005040500d00fbf0c2430313846334132422d374334" +
+			"442d344535462d384139422d3043314432453346344135420500000000000000d21f000100000005040500d00fbf0c02613105000000" +
+			"000000000303020004050304030106030b0100000000000007060000000009100a0106616273656e74",
+	)
+	require.NoError(t, err)
+	for entry[0] = 4; entry[0] <= 6; entry[0]++ {
+		requireRecords(t, entry, newSampleRecords())
+	}
 }
 
-func TestVersion5StaysReadable(t *testing.T) {
-	entry := encodeSample() // It has no Plans.ModelIDs.
-	entry[0] = 5
-	requireRecords(t, entry, newSampleRecords())
+func TestCreditRoundTrips(t *testing.T) {
+	credit := &record.Credit{Ticket: 7, Key: protocol.NewRequestKey(5, []byte("a")), Model: 2, Class: protocol.Assured,
+		Cause: protocol.CodeWorkerLost, PromptTokens: 11, CompletionTokens: 13, Estimated: true}
+	var encoder record.Encoder
+	encoder.Begin(nil, sampleHeader)
+	encoder.Append(credit)
+	requireRecords(t, encoder.Bytes(), []record.Record{credit})
 }
 
 // TestOmittedFieldsRoundTrip draws each field from so few values that it often has its usual one.

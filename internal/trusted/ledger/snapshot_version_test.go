@@ -11,33 +11,44 @@ import (
 	"github.com/floorguard/floorguard/internal/trusted/ledger"
 )
 
-// version3Snapshot is the ledger of TestSnapshotVersion3KeepsItsEncoding, as encoded before version 4 existed.
+// version3Snapshot and the two below are the ledgers of TestReleasedSnapshotsRestore, as 0.3.1 encodes them.
 const version3Snapshot = "" +
 	"0380a0d5c0e2a0b20680a9cfc1e2a0b2060100010000000100010101090000640009010100000001e6c632b61e964e1f5af168340000" +
 	"00000000000080a0d5c0e2a0b20600010000000000000000000000000000010008010101c0f680b40d01010000000000000000000000" +
 	"0000000000000000000000000000000000000001010000000000000080a0d5c0e2a0b2060000000001000100000000000000"
 
-func TestSnapshotVersion3KeepsItsEncoding(t *testing.T) {
-	state := newLedger(t, 9, 9)
-	require.NoError(t, state.Apply(newDecision(state, "a", protocol.CodeNone, protocol.Assured)))
-	require.NoError(t, state.Apply(&record.Cancel{Ticket: 1}))
-	require.Equal(t, version3Snapshot, hex.EncodeToString(state.Snapshot().Encode()))
-	restored, err := ledger.Restore(state.Snapshot().Encode())
-	require.NoError(t, err)
-	require.Equal(t, version3Snapshot, hex.EncodeToString(restored.Snapshot().Encode()))
-}
+const multibyteSnapshot = "" +
+	"0480a0d5c0e2a0b20680a9cfc1e2a0b2060100010000000100010101090000640009010100000001e6c632b61e964e1f5af168340000" +
+	"00000000000080a0d5c0e2a0b2060001000000000000000000000080808080700000010000010101c0f680b40d010100000000000000" +
+	"000000000000000000000000000000000000000000000001010000000000000080a0d5c0e2a0b2060000000000010001000000000000" +
+	"00"
 
-func TestFinalFlagAndMultibyteTokensNeedSnapshotVersion4(t *testing.T) {
+const finalFlagSnapshot = "" +
+	"0480a0d5c0e2a0b20680a9cfc1e2a0b20600000100000001000101010900006400090001010100000000000000000000000000000000" +
+	"000000000000000000000000000000000001010000000000000080a0d5c0e2a0b2060000c0f680b40d000100000000000000"
+
+func TestReleasedSnapshotsRestore(t *testing.T) {
 	decision := newDecision(newLedger(t, 9, 9), "a", protocol.CodeNone, protocol.Assured)
-	decision.Attempt.Size.MultibyteTokens = 7
+	multibyteDecision := *decision
+	multibyteDecision.Attempt.Size.MultibyteTokens = 7
 	counts := &record.Counts{Counts: protocol.Counts{From: start.Window(), Through: start.Window(), Final: true}}
-	for _, next := range []record.Record{decision, counts} {
+	for snapshot, records := range map[string][]record.Record{
+		version3Snapshot:  {decision, &record.Cancel{Ticket: 1}},
+		multibyteSnapshot: {&multibyteDecision},
+		finalFlagSnapshot: {counts},
+	} {
 		state := newLedger(t, 9, 9)
-		require.NoError(t, state.Apply(next))
-		encoded := state.Snapshot().Encode()
-		require.EqualValues(t, 4, encoded[0])
-		restored, err := ledger.Restore(encoded)
+		for _, next := range records {
+			require.NoError(t, state.Apply(next))
+		}
+		expected := state.Snapshot().Encode()
+		require.EqualValues(t, 5, expected[0])
+		stored, err := hex.DecodeString(snapshot)
 		require.NoError(t, err)
-		require.Equal(t, encoded, restored.Snapshot().Encode())
+		for _, encoded := range [][]byte{stored, expected} {
+			restored, err := ledger.Restore(encoded)
+			require.NoError(t, err)
+			require.Equal(t, expected, restored.Snapshot().Encode())
+		}
 	}
 }
