@@ -1,6 +1,7 @@
 package shard_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -64,4 +65,18 @@ func TestUsageIsUnavailableUntilEveryShardIsMerged(t *testing.T) {
 	require.True(t, isUsageAnswered(2), "tenant 2 was created after the resumption")
 	f.changeCatalog(catalog.Change{UnmergedShards: []catalog.UnmergedShard{{Shard: 2}}})
 	require.True(t, isUsageAnswered(1))
+}
+
+func TestRetryFromALostHistoryWithFastClocksDoesNotRunAgain(t *testing.T) {
+	const clockError = 2 * time.Hour
+	unmerged, restored := newFixture(t, shard.DefaultGenerationSize), newFixture(t, shard.DefaultGenerationSize)
+	admitLater := func(f *fixture) protocol.Update {
+		f.now = f.now.Add(clockError)
+		f.run(time.Second)
+		milliseconds := f.now.UTC().UnixMilli()
+		return f.admit(1, fmt.Sprintf("%08x-%04x-7000-8000-000000000000", milliseconds>>16, milliseconds&0xffff))
+	}
+	require.NotZero(t, admitLater(unmerged).Assignment.ID)
+	restored.resumeWithUnmergedShard()
+	require.Zero(t, admitLater(restored).Assignment.ID, "the retry has a second ticket")
 }

@@ -54,9 +54,9 @@ func (c *Catalog) MayUnmergedShardHaveRequestID(
 		return false
 	}
 	unmerged := &c.UnmergedShards[0] // Each resumption gives all entries the same bounds.
-	if embedded > unmerged.ResumedAt.Add(requestid.MaxLead).Window() {
-		return false
-	}
+	// The lost history's clocks may have been ahead, so no embedded time shows that an ID is new. The limit on embedded
+	// ends the refusals for a shard that never returns.
+	embedded = min(embedded, unmerged.ResumedAt.Add(requestid.MaxLead).Window())
 	lastWindow := max(unmerged.ResumedAt.Add(protocol.MaxAttemptLead).Window(), embedded)
 	return lastWindow >= c.GetRetentionWatermark(now)
 }
