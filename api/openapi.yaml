@@ -283,6 +283,7 @@ components:
             completion_tokens: {type: integer}
             total_tokens: {type: integer}
             estimated: {type: boolean, description: Present if the token counts are lower bounds.}
+        credited_requests: {type: integer, format: int64, description: Reversed bills. The other counts exclude them.}
         response: {type: object, description: Present for a completed unary request while the worker has it}
         backend_error: {type: object, description: "The model server's own error object, while the worker has it"}
         response_error: {type: object, description: 'In place of a missing response: result_expired, or result_unavailable (ask again)'}
@@ -322,7 +323,7 @@ components:
               floor_bytes_per_second: {type: integer, description: The rate of request bodies for which memory is reserved}
     UsageTotals:
       type: object
-      required: [billed_requests, prompt_tokens, completion_tokens, estimated_requests]
+      required: [billed_requests, prompt_tokens, completion_tokens, estimated_requests, credited_requests]
       properties:
         billed_requests: {type: integer, format: int64}
         prompt_tokens: {type: integer, format: int64}

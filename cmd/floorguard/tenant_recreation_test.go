@@ -50,17 +50,17 @@ func TestRecreatedTenantInheritsNothing(t *testing.T) {
 	require.Equal(t, http.StatusNotFound, status, body)
 	require.NotEqual(t, oldTicket, sendKeyedRequest(newKey, "new"))
 
-	getBilledCounts := func(arguments ...string) map[string]uint64 {
+	getBilledCounts := func(arguments ...string) map[string]int64 {
 		var usage audit.Usage
 		require.NoError(t, json.Unmarshal([]byte(c.requireSuccess(append(arguments, "--json")...)), &usage))
-		counts := map[string]uint64{}
+		counts := map[string]int64{}
 		for _, tenant := range usage.Tenants {
 			counts[tenant.Name] = tenant.BilledRequests
 		}
 		return counts
 	}
-	require.Equal(t, map[string]uint64{"acme": 1, "acme#1": 2}, getBilledCounts("usage"))
-	require.Equal(t, map[string]uint64{"acme": 1}, getBilledCounts("usage", "--tenant", "acme"))
-	require.Equal(t, map[string]uint64{"acme#1": 2}, getBilledCounts("usage", "--tenant", "acme#1"))
+	require.Equal(t, map[string]int64{"acme": 1, "acme#1": 2}, getBilledCounts("usage"))
+	require.Equal(t, map[string]int64{"acme": 1}, getBilledCounts("usage", "--tenant", "acme"))
+	require.Equal(t, map[string]int64{"acme#1": 2}, getBilledCounts("usage", "--tenant", "acme#1"))
 	c.requireSuccess("audit", "replay")
 }

@@ -38,6 +38,7 @@ type usageTotals struct {
 	PromptTokens      uint64 `json:"prompt_tokens"`
 	CompletionTokens  uint64 `json:"completion_tokens"`
 	EstimatedRequests uint64 `json:"estimated_requests"`
+	CreditedRequests  uint64 `json:"credited_requests"`
 }
 
 type usageRow struct {
@@ -135,19 +136,16 @@ func getModelName(state *catalog.Catalog, id protocol.ModelID) string {
 
 func (x *exchange) renderUsage() []byte {
 	state, rows := x.gateway.view.Load().catalog, []usageRow{}
-	var totals usageTotals
+	var totals protocol.Usage
 	for _, row := range x.Usage {
 		rows = append(rows, usageRow{getModelName(state, row.Model), row.Class.String(), usageTotals(row.Usage)})
-		totals.Requests += row.Usage.Requests
-		totals.PromptTokens += row.Usage.PromptTokens
-		totals.CompletionTokens += row.Usage.CompletionTokens
-		totals.EstimatedRequests += row.Usage.EstimatedRequests
+		totals.Merge(row.Usage)
 	}
 	return encodeJSON(struct {
 		Name string `json:"name"`
 		usageTotals
 		Rows []usageRow `json:"rows"`
-	}{state.GetTenant(x.Attempt.Tenant).Name, totals, rows})
+	}{state.GetTenant(x.Attempt.Tenant).Name, usageTotals(totals), rows})
 }
 
 func (x *exchange) newStatusObject() statusObject {

@@ -210,6 +210,8 @@ type Usage struct {
 	Requests, PromptTokens, CompletionTokens uint64
 	// EstimatedRequests is the part of Requests whose outcome is Estimated.
 	EstimatedRequests uint64
+	// CreditedRequests counts the bills that Reverse has removed from the other fields.
+	CreditedRequests uint64
 }
 
 // Merge adds another shard's sum.
@@ -218,6 +220,7 @@ func (u *Usage) Merge(other Usage) {
 	u.PromptTokens += other.PromptTokens
 	u.CompletionTokens += other.CompletionTokens
 	u.EstimatedRequests += other.EstimatedRequests
+	u.CreditedRequests += other.CreditedRequests
 }
 
 // Add bills outcome, if it is billable.
@@ -233,13 +236,25 @@ func (u *Usage) Add(outcome *Outcome) {
 	}
 }
 
+// Reverse subtracts the bill of outcome. If u lacks that bill, its fields wrap around.
+func (u *Usage) Reverse(outcome *Outcome) {
+	u.CreditedRequests++
+	u.Requests--
+	u.PromptTokens -= uint64(outcome.PromptTokens)
+	u.CompletionTokens -= uint64(outcome.CompletionTokens)
+	if outcome.Estimated {
+		u.EstimatedRequests--
+	}
+}
+
 // Code implements codec.Codable.
 func (u *Usage) Code(c *codec.Coder) {
 	u.CodeTotals(c)
 	codec.Uint(c, &u.EstimatedRequests)
+	codec.Uint(c, &u.CreditedRequests)
 }
 
-// CodeTotals codes all fields but EstimatedRequests.
+// CodeTotals codes all fields but EstimatedRequests and CreditedRequests.
 func (u *Usage) CodeTotals(c *codec.Coder) {
 	codec.Uint(c, &u.Requests)
 	codec.Uint(c, &u.PromptTokens)

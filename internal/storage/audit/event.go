@@ -20,6 +20,7 @@ const (
 	eventUnassign
 	eventAttach
 	eventOutcome
+	eventCredit  // it is not joined with its decision; outcome is the reversed bill, with the credit's Cause
 	eventGateway // id is the gateway's incarnation
 	eventLateStream
 	eventCounts // id is the gateway's incarnation, and detail is *protocol.Counts
@@ -168,6 +169,13 @@ func (s *scan) appendEvents(events []event, decoder *record.Decoder, source *ent
 			}
 		case *record.Outcome:
 			add(eventOutcome, r.Ticket).outcome = r.Outcome
+		case *record.Credit:
+			if s.onEntry == nil && s.selectsCredit(r, source.header.Time) {
+				added := add(eventCredit, r.Ticket)
+				added.request = request{tenant: r.Key.Tenant(), model: r.Model, class: r.Class}
+				added.outcome = r.GetBill()
+				added.outcome.Cause = r.Cause
+			}
 		case *record.Counts:
 			if s.onEntry != nil {
 				counts := r.Counts
@@ -210,6 +218,12 @@ func (s *scan) appendEvents(events []event, decoder *record.Decoder, source *ent
 func (s *scan) selectsAttempt(attempt *protocol.Attempt) bool {
 	return s.matches(attempt.Tenant, attempt.Model) && (s.requestID == "" || s.requestID == string(attempt.RequestID)) &&
 		(s.forExport || s.containsWindow(attempt.Arrival.Window()))
+}
+
+func (s *scan) selectsCredit(credit *record.Credit, now protocol.Time) bool {
+	tenant := credit.Key.Tenant()
+	return s.matches(tenant, credit.Model) && (s.forExport || s.containsWindow(now.Window())) &&
+		(s.requestID == "" || credit.Key == protocol.NewRequestKey(tenant, []byte(s.requestID)))
 }
 
 func (s *scan) setDecision(target *event, decision *record.Decision, gateway protocol.Incarnation) {

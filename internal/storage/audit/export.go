@@ -126,6 +126,8 @@ func (w *lineWriter) writeEvent(e *event) error {
 	case eventOutcome:
 		w.beginTicket("outcome", e)
 		w.writeOutcome(e)
+	case eventCredit:
+		w.writeCredit(e)
 	default:
 		if err := w.writeRare(e.detail.(*rareRecord)); err != nil {
 			return err
@@ -147,10 +149,26 @@ func (w *lineWriter) beginRecord(recordType string, tenant protocol.TenantID, mo
 	}
 }
 
-func (w *lineWriter) beginTicket(recordType string, e *event) {
+func (w *lineWriter) beginWithID(recordType string, e *event) {
 	w.beginRecord(recordType, e.tenant, e.model)
 	w.writeName("id")
 	w.buffer = append(e.id.AppendText(append(w.buffer, '"'), protocol.ShardID(w.entry.group-1)), '"')
+}
+
+func (w *lineWriter) writeCredit(e *event) {
+	w.beginWithID("credit", e)
+	w.writeInteger("window", int64(w.entry.header.Time.Window()))
+	w.writeString("class", e.class.String())
+	w.writeString("code", e.outcome.Cause.String())
+	w.writeInteger("prompt_tokens", int64(e.outcome.PromptTokens))
+	w.writeInteger("completion_tokens", int64(e.outcome.CompletionTokens))
+	if e.outcome.Estimated {
+		w.writeBool("estimated", true)
+	}
+}
+
+func (w *lineWriter) beginTicket(recordType string, e *event) {
+	w.beginWithID(recordType, e)
 	w.writeString("request_id", e.requestID)
 	if !utf8.ValidString(e.requestID) {
 		w.writeString("request_id_base64", base64.StdEncoding.EncodeToString([]byte(e.requestID)))

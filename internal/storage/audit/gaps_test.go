@@ -148,7 +148,7 @@ func TestSnapshotSuppliesTheBillsAfterALostControlSegment(t *testing.T) {
 		loseSegment(t, data, protocol.ControlGroup, 1)
 
 		log := openDirectories(t, data)
-		for from, expectedCount := range map[float64]uint64{65: 2, 1: 8} {
+		for from, expectedCount := range map[float64]int64{65: 2, 1: 8} {
 			usage, err := log.ComputeUsage(t.Context(), audit.Query{From: getTime(from).UTC(), To: getTime(81).UTC()})
 			if hasRestore && from < 60 {
 				require.ErrorContains(t, err, "of the control log are lost")

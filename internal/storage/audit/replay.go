@@ -282,6 +282,8 @@ func (s *shardReplayer) describeRecord(described record.Record) string {
 	switch described := described.(type) {
 	case *record.Decision:
 		return "decision " + string(described.ID.AppendText(nil, s.Shard))
+	case *record.Credit:
+		return "credit of " + string(described.Ticket.AppendText(nil, s.Shard))
 	case *record.Outcome:
 		return "outcome of " + string(described.Ticket.AppendText(nil, s.Shard))
 	default:

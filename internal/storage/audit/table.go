@@ -23,7 +23,7 @@ type Table struct {
 // GetTable returns one row for each tenant, model and class, and an empty row for a tenant without a bill.
 func (u *Usage) GetTable() Table {
 	columns := []string{"tenant", "model", "class", "billed_requests", "prompt_tokens", "completion_tokens", "final",
-		"estimated_requests"}
+		"estimated_requests", "credited_requests"}
 	return Table{columns, func(yield func([]any) bool) {
 		for _, tenant := range u.Tenants {
 			rows := tenant.Rows
@@ -32,7 +32,7 @@ func (u *Usage) GetTable() Table {
 			}
 			for _, row := range rows {
 				cells := []any{tenant.Name, row.Model, row.Class, row.BilledRequests, row.PromptTokens, row.CompletionTokens,
-					u.Final, row.EstimatedRequests}
+					u.Final, row.EstimatedRequests, row.CreditedRequests}
 				if !yield(cells) {
 					return
 				}

@@ -17,13 +17,28 @@ const (
 	decisionDelay = protocol.Time((protocol.MaxAttemptAge + 2*time.Second) / time.Microsecond)
 )
 
-// Totals is a sum of billed requests.
+// Totals is a sum of bills less a sum of credits. It is negative if a range has a credit but not its bill.
 type Totals struct {
-	BilledRequests   uint64 `json:"billed_requests"`
-	PromptTokens     uint64 `json:"prompt_tokens"`
-	CompletionTokens uint64 `json:"completion_tokens"`
+	BilledRequests   int64 `json:"billed_requests"`
+	PromptTokens     int64 `json:"prompt_tokens"`
+	CompletionTokens int64 `json:"completion_tokens"`
 	// EstimatedRequests is the part of BilledRequests whose token counts are lower bounds.
-	EstimatedRequests uint64 `json:"estimated_requests,omitzero"`
+	EstimatedRequests int64 `json:"estimated_requests,omitzero"`
+	CreditedRequests  int64 `json:"credited_requests"`
+}
+
+func (t *Totals) add(other Totals) {
+	t.BilledRequests += other.BilledRequests
+	t.PromptTokens += other.PromptTokens
+	t.CompletionTokens += other.CompletionTokens
+	t.EstimatedRequests += other.EstimatedRequests
+	t.CreditedRequests += other.CreditedRequests
+}
+
+// convertUsage reads each field of sum as two's complement, which it is after a Reverse without its Add.
+func convertUsage(sum *protocol.Usage) Totals {
+	return Totals{int64(sum.Requests), int64(sum.PromptTokens), int64(sum.CompletionTokens),
+		int64(sum.EstimatedRequests), int64(sum.CreditedRequests)}
 }
 
 // Period is the range of a query. A missing bound is nil.
@@ -38,7 +53,7 @@ type Period struct {
 	LostData bool `json:"lost_data,omitzero"`
 }
 
-// Usage is the bills of the tickets whose windows start in a range.
+// Usage is the bills of the tickets, and the credits, whose windows start in a range.
 type Usage struct {
 	Period
 	Tenants []TenantUsage `json:"tenants"` // by name
@@ -176,8 +191,12 @@ func (l *Log) ComputeUsage(ctx context.Context, query Query) (*Usage, error) {
 	}
 	sums := bills{}
 	openCount, err := s.visitWindows(ctx, func(next *event, _ *entry) {
-		if next.kind == eventOutcome {
+		switch next.kind {
+		case eventOutcome:
 			sums.getOrCreate(next.tenant, next.model, next.class).Add(&next.outcome)
+		case eventCredit:
+			sums.getOrCreate(next.tenant, next.model, next.class).Reverse(&next.outcome)
+		default:
 		}
 	}, func(protocol.Time) bool { return false })
 	if err != nil {
@@ -196,10 +215,9 @@ func (l *Log) listBills(sums bills, selected protocol.TenantID) []TenantUsage {
 		}
 	}
 	for key, sum := range sums {
-		if sum.Requests > 0 {
+		if *sum != (protocol.Usage{}) {
 			rows[key.tenant] = append(rows[key.tenant], UsageRow{l.control.getModelName(protocol.ModelID(key.model)),
-				protocol.Class(key.class).String(),
-				Totals{sum.Requests, sum.PromptTokens, sum.CompletionTokens, sum.EstimatedRequests}})
+				protocol.Class(key.class).String(), convertUsage(sum)})
 		}
 	}
 	tenants := make([]TenantUsage, 0, len(rows))
@@ -210,10 +228,7 @@ func (l *Log) listBills(sums bills, selected protocol.TenantID) []TenantUsage {
 			func(a, b UsageRow) int { return cmp.Or(cmp.Compare(a.Model, b.Model), cmp.Compare(a.Class, b.Class)) },
 		)
 		for _, row := range bill.Rows {
-			bill.BilledRequests += row.BilledRequests
-			bill.PromptTokens += row.PromptTokens
-			bill.CompletionTokens += row.CompletionTokens
-			bill.EstimatedRequests += row.EstimatedRequests
+			bill.add(row.Totals)
 		}
 		tenants = append(tenants, bill)
 	}

@@ -200,10 +200,13 @@ func codeAccount(c *codec.Coder, account *Account, version uint8) {
 		codec.Uint(c, &counts.Assured)
 	}
 	for class := range account.Usage {
-		if version == firstSnapshotVersion {
-			account.Usage[class].CodeTotals(c)
-		} else {
-			account.Usage[class].Code(c)
+		usage := &account.Usage[class]
+		usage.CodeTotals(c)
+		if version > firstSnapshotVersion {
+			codec.Uint(c, &usage.EstimatedRequests)
+		}
+		if version > finalFlagSnapshotVersion {
+			codec.Uint(c, &usage.CreditedRequests)
 		}
 	}
 	if version > firstSnapshotVersion {

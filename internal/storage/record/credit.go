@@ -29,3 +29,10 @@ func (r *Credit) code(c *codec.Coder, base *deltaBase) {
 	codec.Uint(c, &r.CompletionTokens)
 	codec.Flags(c, &r.Estimated)
 }
+
+// GetBill returns the billed fields of the outcome that r reverses.
+func (r *Credit) GetBill() protocol.Outcome {
+	return protocol.Outcome{
+		Billed: true, Estimated: r.Estimated, PromptTokens: r.PromptTokens, CompletionTokens: r.CompletionTokens,
+	}
+}

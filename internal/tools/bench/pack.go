@@ -218,8 +218,8 @@ func computeUsage(ctx context.Context, log *audit.Log, query audit.Query) (*hist
 	for _, bill := range usage.Tenants {
 		if bill.Totals != (audit.Totals{}) {
 			result.Tenants = append(result.Tenants, history.TenantUsage{
-				Name: bill.Name, BilledRequests: int64(bill.BilledRequests),
-				PromptTokens: int64(bill.PromptTokens), CompletionTokens: int64(bill.CompletionTokens),
+				Name: bill.Name, BilledRequests: bill.BilledRequests,
+				PromptTokens: bill.PromptTokens, CompletionTokens: bill.CompletionTokens,
 			})
 		}
 	}
