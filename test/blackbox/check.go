@@ -27,8 +27,8 @@ type Result struct {
 
 // ticket joins the audit records of one admission.
 type ticket struct {
-	admit, outcome *AuditRecord
-	assignments    []*AuditRecord
+	admit, outcome       *AuditRecord
+	assignments, credits []*AuditRecord
 }
 
 // history joins everything known about one tenant's request ID.
@@ -230,6 +230,11 @@ func (c *checker) indexRecord() {
 			if t != nil {
 				t.assignments = append(t.assignments, r)
 			}
+		case "credit":
+			if t != nil {
+				t.credits = append(t.credits, r)
+			}
+			c.Counts["credits: "+r.Code]++
 		case "outcome":
 			c.expect("P4 no second outcome", t != nil && t.outcome == nil, r)
 			if t != nil {

@@ -86,7 +86,7 @@ func (c *checker) checkAbandonment(t *ticket, h *history, e *Execution) {
 	}
 }
 
-// checkResultDelivery checks that only a crash or the client's own absence leaves a billed result undelivered.
+// checkResultDelivery checks that only the client's own absence leaves a billed result undelivered.
 func (c *checker) checkResultDelivery(t *ticket, h *history, e *Execution) {
 	var expired *Attempt
 	isDelivered := false
@@ -102,9 +102,37 @@ func (c *checker) checkResultDelivery(t *ticket, h *history, e *Execution) {
 	}
 	c.expect(
 		"Billing: a billed result is kept until it is delivered",
-		expired == nil || isDelivered || c.faults.mayHaveCrashed(e.Worker, e.Start, expired.Finished),
+		expired == nil || isDelivered,
 		t.outcome,
 		e,
+		h.attempts,
+	)
+}
+
+// checkCredits checks that a completion has one credit if its client was told result_lost, and none without a fault.
+func (c *checker) checkCredits(t *ticket, h *history, e *Execution) {
+	isToldLost, isServed, mayBeLost := false, false, false
+	for _, a := range h.attempts {
+		if !a.isAttached(t) {
+			continue
+		}
+		isToldLost = isToldLost || a.Code == "result_lost" || a.ResponseError == "result_lost"
+		for _, credit := range t.credits {
+			// A gateway that fails after its write cannot confirm the delivery.
+			isGatewayFaulty := c.faults.mayAffect(a.Gateway, a.Sent, credit.Time)
+			isServed = isServed || a.State == "completed" && a.OutputDigest == e.OutputDigest &&
+				(!isGatewayFaulty || a.Sent.After(credit.Time.Add(c.Plan.Tolerance)))
+			mayBeLost = mayBeLost || isGatewayFaulty || a.Abandoned || a.TransportError != "" ||
+				c.faults.mayHaveCrashed(e.Worker, e.Start, credit.Time)
+		}
+	}
+	isValid := len(t.credits) == 0 && !isToldLost || len(t.credits) == 1 && mayBeLost && !isServed &&
+		t.credits[0].PromptTokens == t.outcome.PromptTokens && t.credits[0].CompletionTokens == t.outcome.CompletionTokens
+	c.expect(
+		"Billing: one credit reverses the bill of a result that a fault lost",
+		isValid,
+		t.outcome,
+		t.credits,
 		h.attempts,
 	)
 }

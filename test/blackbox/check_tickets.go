@@ -25,7 +25,7 @@ func (c *checker) checkAnswer(a *Attempt) {
 	if a.Stream && a.Status == 200 && !a.Abandoned {
 		c.expect(
 			"P4 a stream ends with either [DONE] or an error",
-			(a.State == "completed" && a.Code != "result_expired") != (a.Code != ""),
+			(a.State == "completed" && !isMissingResult(a.Code)) != (a.Code != ""),
 			a,
 		)
 	}
@@ -109,7 +109,7 @@ func (c *checker) checkAcknowledgement(a *Attempt) {
 	isSameOutcome := a.State == t.outcome.State && (a.State == "completed" || a.Code == t.outcome.Code)
 	c.expect(
 		"P4 every observer sees the logged outcome",
-		isSameOutcome && (a.Kind != kindLookup || a.Billed == t.outcome.Billed),
+		isSameOutcome && (a.Kind != kindLookup || a.Billed == t.outcome.Billed || !a.Billed && len(t.credits) > 0),
 		a,
 		t.outcome,
 	)
@@ -199,6 +199,7 @@ func (c *checker) checkOutcome(t *ticket, h *history) {
 			execution,
 		)
 		c.checkResultDelivery(t, h, &execution)
+		c.checkCredits(t, h, &execution)
 	case outcome.Code == "cancelled":
 		c.expect("P9 only its owner cancels a request", slices.ContainsFunc(h.attempts, func(a *Attempt) bool {
 			return a.Kind == kindCancel || a.Abandoned || (a.Stream && a.TimedOut)
@@ -269,7 +270,7 @@ func (c *checker) checkSummary() {
 		if t.admit.Class == "assured" {
 			assuredCounts[t.admit.Tenant]++
 		}
-		if o := t.outcome; o != nil && o.Billed {
+		if o := t.outcome; o != nil && o.Billed && len(t.credits) == 0 {
 			bill := bills[o.Tenant]
 			bills[o.Tenant] = Bill{
 				o.Tenant,

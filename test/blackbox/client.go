@@ -239,13 +239,16 @@ func (c *client) readResponse(httpRequest *http.Request, a *Attempt, abandon boo
 		if body.Response != nil {
 			a.addContent(body.Response, outputDigest{})
 		}
-	case a.Status == http.StatusOK || a.Code == "result_expired":
+	case a.Status == http.StatusOK || isMissingResult(a.Code):
 		a.State = "completed"
 	default:
 		a.setFailed()
 	}
 	return nil
 }
+
+// isMissingResult reports whether an error code says that a ticket completed, but its result is gone.
+func isMissingResult(code string) bool { return code == "result_expired" || code == "result_lost" }
 
 // setFailed records a failed outcome, unless the error says nothing about a ticket's outcome.
 func (a *Attempt) setFailed() {
@@ -273,7 +276,7 @@ func readStream(reader io.Reader, a *Attempt, abandon bool) error {
 		a.addContent(&body, digest)
 		if body.Error != nil {
 			a.setFailed()
-			if a.Code == "result_expired" {
+			if isMissingResult(a.Code) {
 				a.State = "completed"
 			}
 		} else if a.FirstToken.IsZero() && a.OutputBytes > 0 {

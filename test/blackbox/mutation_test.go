@@ -159,6 +159,14 @@ var mutations = map[string]func(*Record){
 		a.Code = "result_expired"
 		a.OutputDigest = 0
 	}),
+	"Billing: one credit": func(r *Record) {
+		for _, record := range r.Audit {
+			if record.Type == "outcome" {
+				record.Type = "credit"
+				r.Audit = append(r.Audit, record)
+			}
+		}
+	},
 	"P5 a retry": mutateAttempts(func(a *Attempt) {
 		if a.Replayed {
 			a.Ticket = ""

@@ -31,8 +31,8 @@ func TestUsageEqualsExportedOutcomesByTicketWindow(t *testing.T) {
 				window < bounds[1] {
 				sum := expected[gjson.Get(line, "tenant").Str]
 				expected[gjson.Get(line, "tenant").Str] = audit.Totals{
-					BilledRequests: sum.BilledRequests + 1,
-					PromptTokens: sum.PromptTokens + gjson.Get(line, "prompt_tokens").Int(),
+					BilledRequests:   sum.BilledRequests + 1,
+					PromptTokens:     sum.PromptTokens + gjson.Get(line, "prompt_tokens").Int(),
 					CompletionTokens: sum.CompletionTokens + gjson.Get(line, "completion_tokens").Int(),
 				}
 			}

@@ -18,8 +18,12 @@ var releasedChanges = []struct {
 }{
 	{"01040000000200000000000000000000000000",
 		catalog.Change{Version: 4, Actor: 2}},
-	{"020000000000000000000000000000000000000102010180897a",
-		catalog.Change{Silences: catalog.AppendSilence(nil, &catalog.Worker{ID: 2, Liveness: catalog.Silent, MissedSince: time.Second})}},
+	{
+		"020000000000000000000000000000000000000102010180897a",
+		catalog.Change{
+			Silences: catalog.AppendSilence(nil, &catalog.Worker{ID: 2, Liveness: catalog.Silent, MissedSince: time.Second}),
+		},
+	},
 	{"030000000000000000000000000000000000000001010000",
 		catalog.Change{Suspects: []catalog.Suspects{{Model: 1}}}},
 	{"04000000000000000000000000000000000000000002000000000001",
@@ -32,10 +36,19 @@ var releasedChanges = []struct {
 		catalog.Change{TenantIDsEpoch: 3}},
 	{"0800000000000000000000000000000000000000000000000000000000000000010103",
 		catalog.Change{ShardCreations: []catalog.ShardCreation{{Shard: 1, Epoch: 3}}}},
-	{"090000000000000000000000000102000000000000000000000000000000000000000000000000000000000000000000000000000001010a02",
-		catalog.Change{Workers: []catalog.Worker{{ID: 2}}, UnmergedShards: []catalog.UnmergedShard{{Shard: 1, ResumedAt: 5, LastTenantID: 2}}}},
-	{"0a00000000000000000000000001020000000000000000000000000000000000100001809c9c390000000000000000000000000000000000000000",
-		catalog.Change{Workers: []catalog.Worker{{ID: 2, RemotePredecessor: catalog.Predecessor{ID: 1, ResultExpiry: time.Minute}}}}},
+	{
+		"090000000000000000000000000102000000000000000000000000000000000000000000000000000000000000000000000000000001010a02",
+		catalog.Change{
+			Workers:        []catalog.Worker{{ID: 2}},
+			UnmergedShards: []catalog.UnmergedShard{{Shard: 1, ResumedAt: 5, LastTenantID: 2}},
+		},
+	},
+	{
+		"0a00000000000000000000000001020000000000000000000000000000000000100001809c9c390000000000000000000000000000000000000000",
+		catalog.Change{
+			Workers: []catalog.Worker{{ID: 2, RemotePredecessor: catalog.Predecessor{ID: 1, ResultExpiry: time.Minute}}},
+		},
+	},
 }
 
 func TestChangesOfEveryReleasedFormatDecode(t *testing.T) {

@@ -66,6 +66,7 @@ func (t *aggregate) checkAudit(r *request) {
 		}
 		if ticket.outcome != nil {
 			t.checkBill(r, ticket)
+			t.checkCredits(r, ticket)
 		}
 	}
 }
@@ -128,10 +129,17 @@ func (t *aggregate) checkBill(r *request, ticket *ticket) {
 	}
 }
 
-// checkUsage checks that the cluster's bills equal the sums of the audit log's outcomes (P6).
+// checkUsage checks that the cluster's bills equal the audit log's outcomes less its credits (P6).
 func (t *aggregate) checkUsage() {
 	if t.usage == nil || !t.hasAudit {
 		return
+	}
+	for _, credits := range t.credits {
+		for _, credit := range credits {
+			t.tenants[credit.Tenant].bill.Add(history.TenantUsage{
+				BilledRequests: -1, PromptTokens: -int64(credit.PromptTokens), CompletionTokens: -int64(credit.CompletionTokens),
+			})
+		}
 	}
 	reported := make(map[string]history.TenantUsage)
 	for _, row := range t.usage.Tenants {

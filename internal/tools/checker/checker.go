@@ -32,6 +32,7 @@ type runData struct {
 	replay        *history.Replay
 	usage         *history.Usage
 	capacities    []history.Capacity
+	credits       map[uint64][]history.AuditEvent // by ticket
 	hasAudit      bool
 	hasExecutions bool
 }

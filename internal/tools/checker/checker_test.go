@@ -97,7 +97,11 @@ func TestHistoriesWithinThePromisesPass(t *testing.T) {
 		"a client leaves before any content": func(f *fixture, _ *records) { addAbandonedStream(f, history.Second) },
 		"a crash loses a result": func(f *fixture, _ *records) {
 			f.addFault("worker-1", "worker", history.EffectCrash, 5.024, 6)
-			addExpiredResult(f)
+			addLostResult(f)
+		},
+		"a gateway dies before it confirms a delivery": func(f *fixture, _ *records) {
+			f.addFault("gateway-1", "gateway", history.EffectCrash, 5.03, 6)
+			addCredit(f.addCompletion(hobby, getTime(5), false))
 		},
 		"a result expires after its delivery": func(_ *fixture, r *records) {
 			addFollowUp(r, history.KindSubmit).Code = history.CodeResultExpired

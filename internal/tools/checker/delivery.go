@@ -1,8 +1,6 @@
 package checker
 
 import (
-	"slices"
-
 	"github.com/floorguard/floorguard/internal/tools/checker/history"
 )
 
@@ -48,7 +46,7 @@ func (t *aggregate) getLastWriteTime(attempt *history.Attempt) int64 {
 	return attempt.GetEndTime() + (t.run.Limits.MaxLag + t.run.Limits.ClockTolerance).Microseconds()
 }
 
-// checkResultDelivery checks that only a crash or the client's own absence leaves a billed result undelivered.
+// checkResultDelivery checks that only the client's own absence leaves a billed result undelivered.
 func (t *aggregate) checkResultDelivery(r *request, ticket *ticket) {
 	var expired *history.Attempt
 	for index := range r.attempts {
@@ -57,28 +55,16 @@ func (t *aggregate) checkResultDelivery(r *request, ticket *ticket) {
 			continue
 		}
 		// A worker may discard a result that a gateway has written whole, whether or not the client read it.
-		isReceived := attempt.State == history.StateCompleted && attempt.Code == history.CodeNone && attempt.Completion != 0
 		mayHaveBeenWritten := attempt.Failure != history.FailureNone &&
 			(len(r.executions) == 0 || t.isOnFailingGateway(attempt) || r.executions[0].End <= t.getLastWriteTime(attempt))
-		if isReceived || mayHaveBeenWritten {
+		if isReceived(attempt) || mayHaveBeenWritten {
 			return
 		}
 		if attempt.Code == history.CodeResultExpired {
 			expired = attempt
 		}
 	}
-	if expired == nil || expired.GetEndTime()-ticket.outcome.Time > resultRetention {
-		return
-	}
-	workers := t.timeline.workers
-	if len(r.executions) > 0 {
-		workers = workers[r.executions[0].Node:][:1]
-	}
-	hasCrashed := func(all outages) bool {
-		abrupt := slices.DeleteFunc(slices.Clone(all), func(o outage) bool { return o.isGraceful })
-		return abrupt.findCrash(r.start) <= expired.GetEndTime()
-	}
-	if !slices.ContainsFunc(workers, hasCrashed) {
-		t.reportRequest(ruleLostResult, r, "it was billed, and its client got result_expired although no worker crashed")
+	if expired != nil && expired.GetEndTime()-ticket.outcome.Time <= resultRetention {
+		t.reportRequest(ruleLostResult, r, "it was billed, and its client got result_expired")
 	}
 }

@@ -294,6 +294,7 @@ func (f *fixture) writeAudit(output io.Writer, usage []history.TenantUsage) {
 		history.AuditRefuse:   "refuse",
 		history.AuditOutcome:  "outcome",
 		history.AuditUnassign: "unassign",
+		history.AuditCredit:   "credit",
 	}
 	classes := map[bool]string{true: "assured", false: "best_effort"}
 	for _, r := range f.requests {
@@ -316,6 +317,11 @@ func (f *fixture) writeAudit(output io.Writer, usage []history.TenantUsage) {
 				e.PromptTokens,
 				e.CompletionTokens,
 			)
+			if e.Type == history.AuditCredit {
+				usage[e.Tenant].Add(history.TenantUsage{
+					BilledRequests: -1, PromptTokens: -int64(e.PromptTokens), CompletionTokens: -int64(e.CompletionTokens),
+				})
+			}
 			if e.Billed {
 				usage[e.Tenant].BilledRequests++
 				usage[e.Tenant].PromptTokens += int64(e.PromptTokens)

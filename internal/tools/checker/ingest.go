@@ -28,7 +28,7 @@ func (e *runData) ingestAuditSlice(
 	if err != nil {
 		return summary, err
 	}
-	summary.Capacities, err = ingestAudit(ctx, source, e.run, events)
+	err = ingestAudit(ctx, source, e.run, events, &summary)
 	err = errors.Join(err, source.Close())
 	if slice.RepeatsCapacities {
 		summary.Capacities = nil
@@ -47,10 +47,12 @@ func ingestAudit(
 	source io.Reader,
 	run *history.Run,
 	events *recordWriter[history.AuditEvent],
-) ([]history.Capacity, error) {
+	summary *auditSummary,
+) error {
 	type chunk struct {
 		text       string
 		capacities []history.Capacity
+		credits    []history.AuditEvent
 	}
 	parser := history.NewAuditParser(run)
 	queue := make(chan *chunk)
@@ -67,6 +69,8 @@ func ingestAudit(
 						return err
 					case event.Type == history.AuditCapacity:
 						next.capacities = append(next.capacities, capacity)
+					case event.Type == history.AuditCredit:
+						next.credits = append(next.credits, event)
 					case event.Type != history.AuditOther:
 						batch.add(event)
 					}
@@ -93,13 +97,13 @@ func ingestAudit(
 		return scanner.Err()
 	})
 	if err := group.Wait(); err != nil {
-		return nil, err
+		return err
 	}
-	var capacities []history.Capacity
 	for _, parsed := range chunks {
-		capacities = append(capacities, parsed.capacities...)
+		summary.Capacities = append(summary.Capacities, parsed.capacities...)
+		summary.Credits = append(summary.Credits, parsed.credits...)
 	}
-	return capacities, nil
+	return nil
 }
 
 // splitWholeLines is a bufio.SplitFunc that returns all the whole lines in the buffer as one token.

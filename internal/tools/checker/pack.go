@@ -71,9 +71,10 @@ type workerSummary struct {
 }
 
 type auditSummary struct {
-	Index      int                `json:"index"`
-	Capacities []history.Capacity `json:"capacities"`
-	Usage      *history.Usage     `json:"usage"`
+	Index      int                  `json:"index"`
+	Capacities []history.Capacity   `json:"capacities"`
+	Credits    []history.AuditEvent `json:"credits"`
+	Usage      *history.Usage       `json:"usage"`
 }
 
 // GetPackPaths returns the files of one part's pack: its blocks and its index.

@@ -165,9 +165,13 @@ func (s *packSet) applySummaries(total *aggregate) error {
 	s.hasAudit = s.auditSliceCount > 0
 	s.hasExecutions = len(s.workers) > 0
 	var usages []*history.Usage
+	s.credits = make(map[uint64][]history.AuditEvent)
 	for index := range s.auditSliceCount {
 		s.capacities = append(s.capacities, s.auditSlices[index].Capacities...)
 		usages = append(usages, s.auditSlices[index].Usage)
+		for _, credit := range s.auditSlices[index].Credits {
+			s.credits[credit.Decision] = append(s.credits[credit.Decision], credit)
+		}
 	}
 	slices.SortStableFunc(s.capacities, func(a, b history.Capacity) int { return cmp.Compare(a.Time, b.Time) })
 	if s.hasAudit && !slices.Contains(usages, nil) {

@@ -28,6 +28,7 @@ const (
 	ruleWrongBill
 	ruleUndeliveredBill
 	ruleLostResult
+	ruleWrongCredit
 	ruleUsageMismatch
 	ruleReplayFailed
 	ruleDeadlineMissed
@@ -64,6 +65,7 @@ var rules = [ruleCount]struct{ promise, name string }{
 	ruleWrongBill:           {"P6", "wrong_bill"},
 	ruleUndeliveredBill:     {"P6", "undelivered_bill"},
 	ruleLostResult:          {"P6", "lost_result"},
+	ruleWrongCredit:         {"P6", "wrong_credit"},
 	ruleUsageMismatch:       {"P6", "usage_mismatch"},
 	ruleReplayFailed:        {"P6", "replay_failed"},
 	ruleDeadlineMissed:      {"P7", "deadline_missed"},

@@ -249,6 +249,22 @@ var brokenHistories = []struct {
 		f.observations.Faults[0].Action = "stop"
 		addExpiredResult(f)
 	}},
+	{"a crash loses a result without a credit", []rule{ruleLostResult}, func(f *fixture, _ *records) {
+		f.addFault("worker-1", "worker", history.EffectCrash, 5.024, 6)
+		addExpiredResult(f)
+	}},
+	{"a result is lost without a fault", []rule{ruleLostResult}, func(f *fixture, _ *records) { addLostResult(f) }},
+	{"result_lost has no credit", []rule{ruleWrongCredit}, func(f *fixture, _ *records) {
+		addExpiredResult(f).attempts[0].Code = history.CodeResultLost
+	}},
+	{"a bill is credited twice", []rule{ruleWrongCredit}, func(f *fixture, _ *records) { addCredit(addLostResult(f)) }},
+	{"a credit exceeds its bill", []rule{ruleWrongCredit}, func(f *fixture, _ *records) {
+		addLostResult(f).events[2].CompletionTokens++
+	}},
+	{"a delivered result is credited", []rule{ruleWrongCredit}, func(f *fixture, _ *records) {
+		f.addFault("worker-1", "worker", history.EffectCrash, 5.03, 6)
+		addCredit(f.addCompletion(hobby, getTime(5), false))
+	}},
 	{"the cluster leaves the generators no core", []rule{ruleCPUSaturated}, func(f *fixture, r *records) {
 		r.attempts[0].Lag = 60_000
 		delayOutcome(r, 60*millisecond)
@@ -318,6 +334,22 @@ func addExpiredResult(f *fixture) *records {
 	r.attempts[0].Code = history.CodeResultExpired
 	r.attempts[0].Completion = 0
 	return r
+}
+
+// addLostResult adds a credited completion whose client gets result_lost.
+func addLostResult(f *fixture) *records {
+	r := addExpiredResult(f)
+	r.attempts[0].Code = history.CodeResultLost
+	addCredit(r)
+	return r
+}
+
+// addCredit reverses the bill of a completion, 1 s after its outcome.
+func addCredit(r *records) {
+	credit := r.events[1]
+	credit.Type, credit.Billed = history.AuditCredit, false
+	credit.Time += history.Second
+	r.events = append(r.events, credit)
 }
 
 // setCoreUse sets the cores, of 4, that the cluster and the generators use in the first phase.

@@ -26,7 +26,7 @@ func interpretResponse(r *response, attempt *history.Attempt) {
 	switch {
 	case isStatusObject || !attempt.Has(history.FlagTicket):
 	case attempt.Kind != history.KindSubmit && attempt.Code != history.CodeCancelled:
-	case r.status == 200 || attempt.Code == history.CodeResultExpired:
+	case r.status == 200 || attempt.Code.IsMissingResult():
 		attempt.State = history.StateCompleted
 	case r.status >= 400 && !attempt.Code.IsInconclusive() && attempt.Code != history.CodeRequestIDConflict:
 		attempt.State = history.StateFailed
@@ -52,8 +52,8 @@ func interpretObject(object gjson.Result, attempt *history.Attempt) (isStatusObj
 				attempt.Code = max(history.ParseCode(value.Get("code").Str), history.CodeOther)
 			}
 		case "response_error":
-			if value.Get("code").Str == history.CodeResultExpired.String() {
-				attempt.Code = history.CodeResultExpired
+			if code := history.ParseCode(value.Get("code").Str); code.IsMissingResult() {
+				attempt.Code = code
 			}
 		case "state":
 			attempt.State, isStatusObject = history.ParseState(value.Str), true
@@ -94,7 +94,7 @@ func interpretStream(events []byte, attempt *history.Attempt) {
 		attempt.State = history.StateCompleted
 	}
 	interpretObject(gjson.Parse(data), attempt)
-	if attempt.Code == history.CodeResultExpired {
+	if attempt.Code.IsMissingResult() {
 		attempt.State = history.StateCompleted
 	} else if attempt.Code != history.CodeNone && !attempt.Code.IsInconclusive() {
 		attempt.State = history.StateFailed

@@ -68,12 +68,13 @@ const (
 	CodeModelNotFound
 	CodeRequestTooLarge
 	CodeResultUnavailable
+	CodeResultLost
 )
 
 var codeNames = []string{"", "other", "overloaded", "capacity_shortfall", "guard_unavailable", "cancelled",
 	"result_expired", "request_id_conflict", "request_not_found", "worker_lost", "worker_error", "gateway_lost",
 	"preempted", "timeout", "invalid_request", "request_id_expired", "invalid_api_key", "model_not_found",
-	"request_too_large", "result_unavailable"}
+	"request_too_large", "result_unavailable", "result_lost"}
 
 // ParseCode maps an API error code to a Code, and an undocumented one to CodeOther.
 func ParseCode(text string) Code {
@@ -90,6 +91,9 @@ func (c Code) IsClientError() bool { return CodeInvalidRequest <= c && c <= Code
 
 // IsInconclusive reports whether the code says nothing about the outcome of a ticket, and asks for a retry.
 func (c Code) IsInconclusive() bool { return c == CodeGuardUnavailable || c == CodeResultUnavailable }
+
+// IsMissingResult reports whether the code says that a ticket completed, but its result is gone.
+func (c Code) IsMissingResult() bool { return c == CodeResultExpired || c == CodeResultLost }
 
 // Failure is the reason that an attempt got no complete HTTP response.
 type Failure uint8

@@ -19,12 +19,14 @@ const (
 	// AuditUnassign takes a ticket back from a worker that never started it.
 	AuditUnassign
 	AuditCapacity
+	// AuditCredit has no request number, because its record has no request ID.
+	AuditCredit
 )
 
 // NoNode is AuditEvent.Node when the record names no known worker.
 const NoNode = 0xffff
 
-// AuditEvent is an admit, refuse, unassign or outcome record.
+// AuditEvent is an admit, refuse, unassign, outcome or credit record.
 type AuditEvent struct {
 	Key
 	// Decision is the HashID of the record's `id`.
@@ -129,6 +131,8 @@ func (p *AuditParser) Parse(line string) (AuditEvent, Capacity, error) {
 	switch {
 	case recordType == "capacity" && model == p.run.Model:
 		event.Type = AuditCapacity
+	case recordType == "credit" && ownTenant:
+		event.Type = AuditCredit
 	case !ownRequest || !ownTenant:
 	case recordType == "admit":
 		event.Type = AuditAdmit

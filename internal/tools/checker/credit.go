@@ -1,0 +1,55 @@
+package checker
+
+import (
+	"slices"
+
+	"github.com/floorguard/floorguard/internal/tools/checker/history"
+)
+
+// checkCredits checks that a ticket has one credit if its client was told result_lost, and none without a fault.
+func (t *aggregate) checkCredits(r *request, ticket *ticket) {
+	credits, outcome := t.credits[ticket.id], ticket.outcome
+	hasAttempt := func(matches func(*history.Attempt) bool) bool {
+		return slices.ContainsFunc(r.attempts, func(a history.Attempt) bool { return a.Decision == ticket.id && matches(&a) })
+	}
+	if len(credits) == 0 {
+		if hasAttempt(func(a *history.Attempt) bool { return a.Code == history.CodeResultLost }) {
+			t.reportRequest(ruleWrongCredit, r, "its client got result_lost, but the audit log has no credit")
+		}
+		return
+	}
+	credit := &credits[0]
+	// A gateway that fails after its write cannot confirm the delivery.
+	isServed := func(a *history.Attempt) bool {
+		return isReceived(a) && (a.GetSendTime() > credit.Time+t.run.Limits.ClockTolerance.Microseconds() ||
+			!t.timeline.gateways[a.Gateway].overlaps(a.GetSendTime(), credit.Time))
+	}
+	switch {
+	case len(credits) > 1:
+		t.reportRequest(ruleWrongCredit, r, "it was credited %d times", len(credits))
+	case !outcome.Billed || credit.Tenant != r.key.Tenant ||
+		credit.PromptTokens != outcome.PromptTokens || credit.CompletionTokens != outcome.CompletionTokens:
+		t.reportRequest(ruleWrongCredit, r, "its credit of %d+%d tokens is not its bill",
+			credit.PromptTokens, credit.CompletionTokens)
+	case hasAttempt(isServed):
+		t.reportRequest(ruleWrongCredit, r, "it was credited, although a client received its result")
+	case !t.mayHaveLostResult(r, ticket, credit.Time):
+		t.reportRequest(ruleLostResult, r, "its result was lost, although its client stayed and no node failed")
+	}
+}
+
+// isReceived reports whether the attempt got a whole result.
+func isReceived(attempt *history.Attempt) bool {
+	return attempt.State == history.StateCompleted && attempt.Code == history.CodeNone && attempt.Completion != 0
+}
+
+// mayHaveLostResult reports whether, before end, a client left or a node of the ticket failed without a graceful stop.
+func (t *aggregate) mayHaveLostResult(r *request, ticket *ticket, end int64) bool {
+	hasFailed := func(all outages) bool {
+		return slices.ContainsFunc(all, func(o outage) bool { return !o.isGraceful && outages{o}.overlaps(r.start, end) })
+	}
+	return ticket.outcome.Node == history.NoNode || hasFailed(t.timeline.workers[ticket.outcome.Node]) ||
+		slices.ContainsFunc(r.attempts, func(a history.Attempt) bool {
+			return a.Failure != history.FailureNone || hasFailed(t.timeline.gateways[a.Gateway])
+		})
+}
