@@ -196,7 +196,6 @@ func (a *agent) serveConn(conn *transport.Conn) {
 	p := &peer{agent: a, conn: conn}
 	p.session = core.NewSession(p)
 	p.session.GetBacklog = p.getBacklog
-	p.session.ProbePeerKernel = conn.ProbePeerKernel
 	if conn.Peer.Role == pki.RoleGateway {
 		a.loadResultsDuringTakeover()
 		a.Update(func(protocol.Time, *core.Host) { a.gateways[p] = struct{}{} })

@@ -35,7 +35,6 @@ type WorkerClient struct {
 	hasFailed map[modelKey]bool
 	// isListenerClosed follows Machine.HandleListenerClose.
 	isListenerClosed bool
-	resumePeriod     resumePeriod
 
 	// The messages are reused, so that they are not allocated for each request.
 	dispatch protocol.Dispatch

@@ -20,8 +20,6 @@ type environment struct {
 	// so that a pause or a busy processor here is not blamed on a peer.
 	uptime   time.Duration
 	nextTick time.Duration
-	// handlePause precedes any other output after a pause of this process.
-	handlePause func(pauseDuration time.Duration)
 
 	catalog *catalog.Catalog
 	// workersVersion is the version of the last change of catalog.Workers.
@@ -39,9 +37,6 @@ func (e *environment) setTime(now time.Duration) {
 	runningTime := min(elapsed, max(e.nextTick-e.now, lightTickInterval)+maxTickLateness)
 	e.uptime += runningTime
 	e.now = now
-	if pauseDuration := elapsed - runningTime; pauseDuration >= minPauseDuration {
-		e.handlePause(pauseDuration)
-	}
 }
 
 func (e *environment) isFresh() bool { return IsCatalogFresh(e.catalog, e.clock.Now(e.now)) }

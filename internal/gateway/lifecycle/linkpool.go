@@ -45,8 +45,6 @@ type Link struct {
 	pendingPingCount int
 	// probedCall is the call whose probeAfterFailure has no answer yet, or 0.
 	probedCall uint64
-	// isResuming says that the worker waits for protocol.FrameResumeEnd.
-	isResuming bool
 }
 
 func (l *Link) resetSilence(uptime time.Duration) {

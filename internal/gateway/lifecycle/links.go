@@ -152,7 +152,6 @@ func (w *WorkerClient) tickLinks() {
 		w.nextPredial = w.now + predialInterval
 		w.predial()
 	}
-	w.tickResumePeriod()
 	ownDelay := w.getOwnDelay()
 	for _, link := range w.links.all {
 		if link.acks.isDue || w.now-link.usedAt > maxAckIdleTime {

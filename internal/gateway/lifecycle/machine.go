@@ -151,7 +151,6 @@ func New(config Config, output Output) *Machine {
 		hasFailed:   map[modelKey]bool{},
 		links:       newLinkPool(output, config.MaxWorkerLinks),
 	}
-	m.handlePause = m.Workers.startResumePeriod
 	for _, address := range config.Guards {
 		m.Guards.addGuard(&Guard{Address: address, configured: true})
 	}

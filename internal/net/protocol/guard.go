@@ -46,15 +46,7 @@ const (
 	FrameAvailabilityRequest // empty: from a worker to a gateway
 	FrameAvailability        // Availability
 	FrameDialRequest         // DialRequest
-
-	// FrameResumeStart is a gateway's first frame to a worker after a pause. Until FrameResumeEnd, its frames
-	// do not show that its earlier clients still wait. The worker ignores both payloads.
-	FrameResumeStart
-	FrameResumeEnd
 )
-
-// MaxResumePeriod is the longest time for which a gateway runs from its last FrameResumeStart to FrameResumeEnd.
-const MaxResumePeriod = time.Second
 
 // GuardList tells a worker the cluster's current guards.
 type GuardList struct {

@@ -30,6 +30,8 @@ const (
 	SessionHeartbeatInterval = 100 * time.Millisecond
 	// SessionTimeout is the silence after which the leader drops a session's holds.
 	SessionTimeout = time.Second
+	// DeliveryTimeout is the silence after which a gateway counts as dead for its requests without an Idempotency-Key.
+	DeliveryTimeout = 30 * time.Second
 	// MaxCatalogAge is the age up to which a gateway's catalog is fresh. An older one admits
 	// and refuses nothing, which bounds how long a revoked key still works, and a new one is unknown.
 	MaxCatalogAge = time.Second

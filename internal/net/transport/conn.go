@@ -70,12 +70,6 @@ func (c *Conn) CountSegments() (sentCount, retransmittedCount uint32, ok bool) {
 	return c.socket.Conn.(*eventloop.Socket).CountSegments()
 }
 
-// ProbePeerKernel is eventloop.Socket.ProbePeerKernel, and false while SetPartition blocks the peer.
-// The connection's Endpoint must have a Loop.
-func (c *Conn) ProbePeerKernel(timeout time.Duration) bool {
-	return !c.socket.isPartitioned() && c.socket.Conn.(*eventloop.Socket).ProbePeerKernel(timeout)
-}
-
 // HasEpochEnded reports whether RaiseEpoch has made the connection obsolete. It is then closed asynchronously.
 func (c *Conn) HasEpochEnded() bool { return c.epochEnd != nil && c.epochEnd.Err() != nil }
 

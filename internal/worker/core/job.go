@@ -23,7 +23,6 @@ const (
 	phaseCancelling         // holds a slot; the outcome follows when the executor stops
 	phaseAborted            // holds a slot; the outcome is already sent
 	phaseAwaitingAcks       // cancelled and stopped; the outcome follows when its bill is known
-	phaseWithheld           // completed; the outcome follows when it is known whether a client waits (withheld.go)
 )
 
 // Job is one assignment, from its first Dispatch until it is rejected or its
@@ -78,8 +77,6 @@ type Job struct {
 	departureReason protocol.StopReason
 	// hasKeyedDuplicate says that a Dispatch without IsKeyless has attached, so a client has the request ID.
 	hasKeyedDuplicate bool
-	// withheld is nil unless the job has been in phaseWithheld.
-	withheld *withheldCompletion
 	// heldAt is the time of the latest Stop with StopNone, which the leader sends only for a ticket that has a holder.
 	heldAt protocol.Time
 	// resumeDeadline, unless 0, is when the clients of closed sessions stop preventing a conditional Stop.
@@ -87,6 +84,12 @@ type Job struct {
 	// demotedUntil is when the effect of the last Stop with IsDemoted ends, or 0.
 	demotedUntil protocol.Time
 }
+
+// dependsOnItsGateway reports whether no client is known to have a key with which to retry the job.
+func (j *Job) dependsOnItsGateway() bool { return j.isKeyless && !j.hasKeyedDuplicate }
+
+// acceptsClients reports whether the job has started, and a client can still get all its output or cancel it.
+func (j *Job) acceptsClients() bool { return j.phase == phaseRunning }
 
 // isDemoted reports whether a running conforming job may be preempted by another.
 func (j *Job) isDemoted(now protocol.Time) bool {

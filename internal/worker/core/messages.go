@@ -2,16 +2,11 @@ package core
 
 import (
 	"slices"
-	"time"
 
 	"github.com/floorguard/floorguard/internal/base/prefetch"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/worker/resultcache"
 )
-
-// orphanSilenceTimeout is the silence after which the gateway of a keyless job without a holder counts as dead.
-// With protocol.SessionTimeout it stays below the 3 s in which such a request must fail.
-const orphanSilenceTimeout = 1250 * time.Millisecond
 
 // HandleDispatch starts an assignment, attaches to it, or replays its result. It does not retain dispatch.
 func (h *Host) HandleDispatch(now protocol.Time, session *Session, dispatch *protocol.Dispatch) {
@@ -46,9 +41,6 @@ func (h *Host) HandleDispatch(now protocol.Time, session *Session, dispatch *pro
 		job := entry.Job
 		job.hasKeyedDuplicate = job.hasKeyedDuplicate || !dispatch.IsKeyless
 		h.attachJob(target, job)
-		if job.phase == phaseWithheld && (job.hasKeyedDuplicate || dispatch.IsAwaited) {
-			h.publishCompletion(now, job)
-		}
 	case entry.State == protocol.JobFinished:
 		h.replayResult(
 			now,
@@ -189,15 +181,13 @@ func (h *Host) stopAssignment(
 	case job == nil:
 	case stop.Reason == protocol.StopProbe:
 		job.addStopWaiter(session)
-		return job.getOpenState()
+		return protocol.JobRunning, protocol.Outcome{}
 	case job.phase == phaseQueued:
 		worker := job.Worker
 		h.rejectJob(now, job)
 		h.scheduleJobs(now, worker) // The free slots may have been kept for that job.
 	case stop.Reason == protocol.StopTimeout:
 		h.abortJob(now, job, protocol.CodeTimeout)
-	case job.isHolderConfirmed(now, stop):
-		h.publishCompletion(now, job)
 	default:
 		if stop.Reason == protocol.StopNone {
 			job.heldAt = now
@@ -208,7 +198,7 @@ func (h *Host) stopAssignment(
 		}
 		h.stopStartedJob(now, job, job.resolveStopReason(now, stop))
 		job.addStopWaiter(session)
-		return job.getOpenState()
+		return protocol.JobRunning, protocol.Outcome{}
 	}
 	if entry.State == protocol.JobRejected {
 		return protocol.JobRejected, protocol.Outcome{NeverStarted: true}

@@ -29,7 +29,6 @@ func TestOrphanWhoseResultWasSentIsBilled(t *testing.T) {
 		f.advanceTime(time.Second) // A Session takes the time 0 for no Ping.
 		f.sendDispatch(1, asKeylessStream)
 		f.completeJob(1)
-		f.sendPong(t)
 		if isReset {
 			f.Session.Close()
 		}
@@ -44,7 +43,6 @@ func TestCompletionOfAnOrphanIsReportedWithoutAnotherStop(t *testing.T) {
 	f.sendDispatch(1, asKeylessStream)
 	f.sendStop(1, protocol.StopOrphan)
 	f.completeJob(1)
-	f.sendPong(t)
 	require.Equal(t, protocol.JobFinished, f.StopReplies[len(f.StopReplies)-1].State)
 }
 
@@ -55,9 +53,7 @@ func TestCompletedOrphanIsBilledIfItsClientCanGetIt(t *testing.T) {
 			f.advanceTime(time.Second) // A Session takes the time 0 for no Ping.
 			f.sendDispatch(1, func(d *protocol.Dispatch) { d.IsKeyless = scenario != "keyed" })
 			f.completeJob(1)
-			if scenario != "keyed" {
-				f.sendPong(t)
-			}
+
 			var responsive *core.Session
 			switch scenario {
 			case "keyed":
@@ -99,4 +95,41 @@ func TestOrphanContinuesAfterAKeyedDuplicate(t *testing.T) {
 	f.completeJob(1)
 	require.Equal(t, protocol.CodeNone, f.resolveOrphan(t).Cause)
 	require.Equal(t, []uint64{1}, f.started)
+}
+
+func TestProbeChangesNoJob(t *testing.T) {
+	f := newFixture(core.NewDefaultLimits(), 1, 0)
+	f.sendDispatch(2)
+	f.sendDispatch(3)
+	for id := uint64(2); id <= 4; id++ { // running, queued and unknown
+		require.Equal(t, protocol.JobRunning, f.sendStop(id, protocol.StopProbe))
+	}
+	f.sendDispatch(4)
+	require.Empty(t, f.Results)
+	for id := uint64(2); id <= 3; id++ {
+		f.StopReplies = nil
+		f.completeJob(id)
+		require.Len(t, f.StopReplies, 1)
+		require.Equal(t, protocol.JobFinished, f.StopReplies[0].State)
+	}
+	require.Equal(t, []uint64{2, 3, 4}, f.started)
+}
+
+func TestKeylessCompletionNeedsNoFrameFromItsGateway(t *testing.T) {
+	f := newFixture(core.NewDefaultLimits(), 1, 0)
+	f.sendDispatch(1, withoutKey)
+	f.completeJob(1)
+	require.True(t, f.Results[1].Outcome.Billed)
+	require.Zero(t, f.PingCount)
+	require.Zero(t, f.host.GetOpenJobCount())
+}
+
+// A paused machine acknowledges no packet, and a proxy acknowledges those for a dead one. Neither decides the outcome.
+func TestKeylessJobCompletesWhileItsGatewayIsSilent(t *testing.T) {
+	f := newFixture(core.NewDefaultLimits(), 1, 0)
+	f.sendDispatch(1, withoutKey)
+	f.repeatStop(t, f.sendOrphanStop, protocol.DeliveryTimeout-time.Second, nil)
+	f.completeJob(1)
+	require.Zero(t, f.host.GetOpenJobCount())
+	require.Equal(t, protocol.CodeNone, f.resolveOrphan(t).Cause)
 }

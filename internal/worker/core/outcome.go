@@ -83,9 +83,8 @@ func (h *Host) Complete(now protocol.Time, job *Job, completion Completion) {
 		h.recycleJob(job)
 	case job.awaitsAcks():
 		job.phase = phaseAwaitingAcks
-		h.setJobDeadline(job, now.Add(ackTimeout))
-	case outcome.Cause == protocol.CodeNone && job.needsClientConfirmation():
-		h.withholdCompletion(now, job, body)
+		job.deadline = now.Add(ackTimeout)
+		h.timers.Schedule(&job.timer, job.deadline)
 	default:
 		h.finishJob(now, job, body)
 		h.recycleJob(job)
@@ -96,9 +95,6 @@ func (h *Host) Complete(now protocol.Time, job *Job, completion Completion) {
 // cancelJob asks the executor to stop a started job. The first cause is final.
 // The outcome waits for Complete, because the leader counts the slot as free from then on.
 func (h *Host) cancelJob(now protocol.Time, job *Job, cause protocol.Code) {
-	if job.phase == phaseWithheld {
-		h.cancelWithheldJob(now, job, cause)
-	}
 	if job.phase != phaseRunning {
 		return
 	}
@@ -125,9 +121,6 @@ func (h *Host) abortJob(now protocol.Time, job *Job, cause protocol.Code) {
 func (h *Host) finishJob(now protocol.Time, job *Job, body []byte) {
 	outcome := &job.outcome
 	outcome.Execution = now.Sub(job.start)
-	if job.withheld != nil {
-		outcome.Execution = job.withheld.completedAt.Sub(job.start)
-	}
 	outcome.Billed = job.isBilled()
 	outcome.Estimated = outcome.Estimated && outcome.Billed
 	h.Counters.Outcomes[outcome.Cause]++

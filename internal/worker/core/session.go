@@ -31,8 +31,6 @@ type Sender interface {
 type Session struct {
 	// GetBacklog, unless nil, returns the count of bytes that were sent and have not left the process.
 	GetBacklog func() int
-	// ProbePeerKernel, unless nil, returns false once the peer's kernel has left output unacknowledged for timeout.
-	ProbePeerKernel func(timeout time.Duration) bool
 
 	sender Sender // nil once closed
 	// Incoming messages are decoded here, because codec.Decode would allocate for each.
@@ -43,12 +41,6 @@ type Session struct {
 	// probedAt is the time of the latest Ping, or 0 if any frame has followed it. silence is the result of probeGateway.
 	probedAt protocol.Time
 	silence  time.Duration
-	// unconfirmedHandles have completions that wait for the gateway's next frame.
-	unconfirmedHandles []uint64
-	// resumedAt is the time of the latest protocol.FrameResumeStart, or 0 if protocol.FrameResumeEnd has followed it.
-	resumedAt protocol.Time
-	// deferredHandles have completions that wait for protocol.FrameResumeEnd.
-	deferredHandles []uint64
 }
 
 // NewSession returns the state of a new connection.
@@ -83,11 +75,9 @@ func (s *Session) probeGateway(now protocol.Time) time.Duration {
 	return s.silence
 }
 
-// isGatewayAlive reports whether the gateway answers Pings or is only paused. A dead process's kernel closes
-// the connection, and a failed machine acknowledges no Ping.
+// isGatewayAlive reports whether the gateway answers Pings or may be only paused.
 func (s *Session) isGatewayAlive(now protocol.Time) bool {
-	return !s.isClosed() && (s.probeGateway(now) < orphanSilenceTimeout ||
-		s.ProbePeerKernel != nil && s.ProbePeerKernel(orphanSilenceTimeout))
+	return !s.isClosed() && s.probeGateway(now) < protocol.DeliveryTimeout
 }
 
 // canPush reports whether byteCount bytes of output may be sent without a Read.
@@ -149,14 +139,9 @@ func (h *Host) HandleGatewayFrame(now protocol.Time, session *Session, frame pro
 		h.HandleAcks(now, session, &acks)
 	case protocol.FramePing:
 		session.send(protocol.FramePong, emptyPayload{})
-	case protocol.FrameResumeStart:
-		session.resumedAt = now
-	case protocol.FrameResumeEnd:
-		session.resumedAt = 0
 	case protocol.FramePong:
 	default:
 		return ErrUnexpectedFrame
 	}
-	h.confirmGateway(now, session)
 	return nil
 }

@@ -106,7 +106,7 @@ func TestKeylessOrphanOfASilentGatewayFails(t *testing.T) {
 	f.sendDispatch(1, func(d *protocol.Dispatch) { d.IsKeyless = true })
 	f.repeatStop(t, f.sendOrphanStop, time.Minute, f.Session)
 	require.Empty(t, f.cancelled)
-	f.repeatStop(t, f.sendOrphanStop, 1500*time.Millisecond, nil)
+	f.repeatStop(t, f.sendOrphanStop, protocol.DeliveryTimeout+300*time.Millisecond, nil)
 	f.completeJob(1)
 	require.Equal(t, protocol.CodeGatewayLost, f.Results[1].Outcome.Cause)
 	require.False(t, f.Results[1].Outcome.Billed)
@@ -116,8 +116,8 @@ func TestPauseOfTheWorkerIsNoSilenceOfItsGateway(t *testing.T) {
 	f := newFixture(core.NewDefaultLimits(), 1, 0)
 	f.sendDispatch(1, func(d *protocol.Dispatch) { d.IsKeyless = true })
 	f.sendOrphanStop()
-	f.advanceTime(5 * time.Second)
-	for range 16 { // The Stops that waited during the pause are read before the gateway's answer.
+	f.advanceTime(2 * protocol.DeliveryTimeout)
+	for range 200 { // The Stops that waited during the pause are read before the gateway's answer.
 		f.sendOrphanStop()
 	}
 	require.Empty(t, f.cancelled)

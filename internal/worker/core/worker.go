@@ -28,7 +28,6 @@ type Worker struct {
 	queued            [priorityCount]jobList
 	running           [priorityCount]jobList
 	cancelling        jobList // phaseCancelling and phaseAborted
-	withheld          jobList // phaseWithheld
 	// usedSlots counts the slots of running and cancelling jobs, and reserved slots. It never exceeds Slots.
 	usedSlots  int
 	tokenTimes tokenTimes
@@ -335,8 +334,5 @@ func (h *Host) AbortJobs(now protocol.Time, worker *Worker, cause protocol.Code)
 	}
 	for job := worker.cancelling.first; job != nil; job = job.next {
 		h.abortJob(now, job, cause)
-	}
-	for worker.withheld.first != nil {
-		h.abortJob(now, worker.withheld.first, cause)
 	}
 }
