@@ -131,6 +131,11 @@ var (
 			http.StatusRequestEntityTooLarge,
 			"the output exceeds the worker's --max-output-bytes; ask for fewer tokens, choices or inputs",
 		),
+		protocol.CodeInvalidOutput: newCauseError(
+			protocol.CodeInvalidOutput,
+			http.StatusBadGateway,
+			"the model's output is invalid text, cannot be parsed, or violates the request's schema",
+		),
 		protocol.CodeResultStorageFull: newCauseError(
 			protocol.CodeResultStorageFull,
 			http.StatusTooManyRequests,

@@ -123,13 +123,14 @@ func (x *exchange) writeSuccess(scratch *responseScratch, body []byte) {
 	x.writeResponse(http.StatusOK, successLabel, scratch.headers, body)
 }
 
-// shouldRetry reports whether an SDK may repeat the request without running it twice.
+// shouldRetry reports whether an SDK may repeat the request without running its request ID twice.
 func (x *exchange) shouldRetry(failure *apiError) bool {
 	if x.hasTicket() && x.Kind == lifecycle.KindExecute {
 		if x.Status.State != protocol.StateClosed || failure == errResultUnavailable { // Only the same ID is safe.
 			return !x.Attempt.GeneratedID
 		}
-		return x.Status.Outcome.FreesRequestID()
+		// The retry of a keyless request is a new request, and the refusal was not billed.
+		return x.Status.Outcome.FreesRequestID() || x.Attempt.GeneratedID && x.Status.Outcome.IsTransientRefusal()
 	}
 	return failure.status == http.StatusTooManyRequests || failure.status == http.StatusServiceUnavailable
 }
@@ -148,7 +149,7 @@ func (x *exchange) chooseRetryDelay(failure *apiError) time.Duration {
 // hasWorkerError reports whether the ticket failed with a cause for which its worker sends an error object.
 func (x *exchange) hasWorkerError() bool {
 	outcome := &x.Status.Outcome
-	return outcome.Cause == protocol.CodeWorkerError || outcome.Cause == protocol.CodeOutputTooLarge ||
+	return outcome.Cause == protocol.CodeWorkerError || outcome.Cause.IsCausedByOutput() ||
 		outcome.Cause == protocol.CodeResultStorageFull
 }
 

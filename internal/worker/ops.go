@@ -117,7 +117,7 @@ func (a *agent) Collect(metrics chan<- prometheus.Metric) {
 	addCounter("registrations_lost_total", "Registrations that the guard had dropped.", counters.LostRegistrations)
 	for _, cause := range []protocol.Code{protocol.CodeNone, protocol.CodeCancelled, protocol.CodeWorkerLost,
 		protocol.CodeWorkerError, protocol.CodePreempted, protocol.CodeTimeout, protocol.CodeOutputTooLarge,
-		protocol.CodeResultStorageFull, protocol.CodeGatewayLost} {
+		protocol.CodeResultStorageFull, protocol.CodeGatewayLost, protocol.CodeInvalidOutput} {
 		outcome := cause.String()
 		if cause == protocol.CodeNone {
 			outcome = "completed"

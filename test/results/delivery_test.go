@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -190,10 +191,12 @@ func TestTenantWithoutRoomIsRefusedBeforeAdmission(t *testing.T) {
 func TestOutputPastTheLimitNamesIt(t *testing.T) {
 	c := startCluster(t, 1, 1, "--max-output-bytes=100000")
 	for _, request := range []call{newEmbeddings(assured, "unary", 100), newStream(first, "stream", 6000)} {
-		assert.Contains(t, string(c.send(request, nil).body), "--max-output-bytes of 100000")
+		body := string(c.send(request, nil).body)
+		assert.Contains(t, body, "--max-output-bytes of 100000")
 		status := c.send(newLookup(second, assured, request.key), nil)
 		assert.Equal(t, "output_too_large", status.get("error.code").Str)
-		assert.False(t, status.get("billed").Bool())
+		assert.Equal(t, request.key == "stream", status.get("billed").Bool())
+		assert.EqualValues(t, strings.Count(body, `"content":`), status.get("usage.completion_tokens").Int())
 	}
 }
 

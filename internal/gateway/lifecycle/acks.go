@@ -39,7 +39,9 @@ func (m *Machine) flushAcks() { m.Workers.links.flushAllAcks() }
 
 // HandleAckRequest answers a worker that needs the waiting Acks now.
 func (w *WorkerClient) HandleAckRequest(now time.Duration, link *Link, request *protocol.AckRequest) {
-	w.recordFrame(now, link)
+	if named := w.findCall(now, link, request.Handle); named != nil && named.HasDeliveredContent {
+		named.acknowledgeContent()
+	}
 	if request.Ticket == 0 {
 		w.links.flushAcks(link)
 	} else if link.connected {
@@ -47,7 +49,7 @@ func (w *WorkerClient) HandleAckRequest(now time.Duration, link *Link, request *
 	}
 }
 
-// acknowledgeContent tells the worker that a cancellation of the request's running stream is billable.
+// acknowledgeContent tells the worker that the request's running stream is billable, and how much of it.
 func (r *Request) acknowledgeContent() {
 	r.call.link.acks.add(r.newContentAck(true), 0)
 }
@@ -59,6 +61,7 @@ func (r *Request) newContentAck(isDelivered bool) protocol.Ack {
 		Tenant:              r.Attempt.Tenant,
 		Window:              r.Status.Window,
 		HasDeliveredContent: isDelivered,
+		DeliveredBytes:      r.StreamedBytes,
 		IsContentLost:       !isDelivered,
 		Recipient:           r.getRecipient(),
 	}

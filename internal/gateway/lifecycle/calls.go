@@ -91,6 +91,7 @@ func (w *WorkerClient) resetCall(request *Request, assignment protocol.Assignmen
 func (w *WorkerClient) endCall(request *Request) {
 	if call := &request.call; call.handle != 0 && call.assignment != 0 {
 		if request.HasDeliveredContent { // The worker asks only attached gateways.
+			request.acknowledgeContent()
 			w.links.flushAcks(call.link)
 		}
 		w.output.SendToWorker(call.link, protocol.FrameDetach, &protocol.Detach{Handle: call.handle})

@@ -106,7 +106,9 @@ func (a *assigner) finishTicket(open *ticket, outcome protocol.Outcome) {
 	case protocol.CodeNone:
 		outcome.Billed = true
 	case protocol.CodeCancelled:
-	case protocol.CodePreempted, protocol.CodeTimeout, protocol.CodeWorkerLost, protocol.CodeOutputTooLarge,
+	case protocol.CodeOutputTooLarge, protocol.CodeInvalidOutput:
+		outcome.Billed = outcome.Billed && a.tickets.getState(open).Stream
+	case protocol.CodePreempted, protocol.CodeTimeout, protocol.CodeWorkerLost,
 		protocol.CodeResultStorageFull, protocol.CodeGatewayLost:
 		outcome.Billed = false
 	default:

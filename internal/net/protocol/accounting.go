@@ -41,11 +41,16 @@ func (o *Outcome) GetLatency(arrival, end Time) time.Duration {
 	return max(latency, 0)
 }
 
+// IsTransientRefusal reports whether a model server has refused or aborted the request because of its load or state.
+func (o *Outcome) IsTransientRefusal() bool {
+	return o.BackendStatus == http.StatusTooManyRequests || o.BackendStatus == http.StatusServiceUnavailable
+}
+
 // GetTimeliness classifies a ticket with the result of GetLatency.
 func (o *Outcome) GetTimeliness(latency, deadline time.Duration) Timeliness {
 	isClientError := o.BackendStatus/100 == 4 && o.BackendStatus != http.StatusTooManyRequests
 	switch {
-	case isClientError, o.Cause == CodeOutputTooLarge, o.Cause == CodeResultStorageFull:
+	case isClientError, o.Cause.IsCausedByOutput(), o.Cause == CodeResultStorageFull:
 		return Invalid
 	case o.Cause != CodeNone && o.Cause != CodeCancelled:
 		return Failed

@@ -113,6 +113,8 @@ type Ack struct {
 	Window Window // of the ticket; see Read.Window
 	// HasDeliveredContent says that generated content of a running stream was written to a client.
 	HasDeliveredContent bool
+	// DeliveredBytes, with HasDeliveredContent, is the length of the stream that was written to that client so far.
+	DeliveredBytes uint64
 	// IsContentLost withdraws HasDeliveredContent: the client had already left.
 	IsContentLost bool
 	// Recipient identifies the client's request, because several can share a ticket, and an Ack can repeat.
@@ -134,6 +136,7 @@ func (a *Ack) Code(c *codec.Coder) {
 	codec.Int(c, &a.Window)
 	codec.Flags(c, &a.HasDeliveredContent, &a.IsFetched, &a.HasRead, &a.IsContentLost, &a.IsCommitted)
 	codec.Uint(c, &a.Recipient)
+	codec.Uint(c, &a.DeliveredBytes)
 }
 
 // Acks (gateway to worker) carries the Acks that cannot wait for a Dispatch.
@@ -150,14 +153,17 @@ func (a *Acks) Code(c *codec.Coder) {
 }
 
 // AckRequest (worker to gateway) asks for all Acks that wait. The answer covers every Chunk that was sent
-// before it. It names the ticket whose cancellation waits for the answer, if any.
+// before it. It names the ticket whose bill waits for the answer, if any.
 type AckRequest struct {
 	Shard  ShardID
 	Ticket DecisionID
+	// Handle, unless 0, names a Dispatch whose present Ack.DeliveredBytes the answer must have.
+	Handle uint64
 }
 
 // Code implements codec.Codable.
 func (r *AckRequest) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Handle)
 	codec.Uint(c, &r.Shard)
 	codec.Uint(c, &r.Ticket)
 }

@@ -121,6 +121,7 @@ const (
 	CodeTimeout
 	CodeOutputTooLarge
 	CodeResultStorageFull
+	CodeInvalidOutput
 
 	// CodeCount is one more than the highest cause.
 	CodeCount
@@ -128,10 +129,13 @@ const (
 
 var codeNames = [...]string{"", "overloaded", "capacity_shortfall", "request_id_conflict", "request_id_expired",
 	"guard_unavailable", "cancelled", "worker_lost", "worker_error", "gateway_lost", "preempted", "timeout",
-	"output_too_large", "result_storage_full"}
+	"output_too_large", "result_storage_full", "invalid_output"}
 
 // String returns the public error code.
 func (c Code) String() string { return getName(codeNames[:], uint8(c)) }
+
+// IsCausedByOutput reports whether the request's own output ended it. Such a stream is billed for its delivered part.
+func (c Code) IsCausedByOutput() bool { return c == CodeOutputTooLarge || c == CodeInvalidOutput }
 
 func getName(names []string, value uint8) string {
 	if int(value) < len(names) {
@@ -170,7 +174,7 @@ type Outcome struct {
 	Cause Code // CodeNone for a completion
 	// NeverStarted is set only with proof that no worker started the request.
 	NeverStarted bool
-	// Billed is set for a completion, and for a cancellation after output was delivered.
+	// Billed is set for a completion, and after delivered output for a cancellation or Code.IsCausedByOutput.
 	Billed bool
 	// Estimated is set for a bill whose token counts are lower bounds, because the model server gave none.
 	Estimated bool

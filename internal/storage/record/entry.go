@@ -38,7 +38,8 @@ type Header struct {
 	HasOldRules bool
 	// OmitsFreedTickets is set by the decoder for versions 1 to 3, whose rules have no protocol.NewFreedTicketKey.
 	OmitsFreedTickets bool
-	// PredatesVersion7 is set by the decoder for versions 1 to 6, whose rules have no credits.
+	// PredatesVersion7 is set by the decoder for versions 1 to 6, whose rules have no credits and no bills for failures
+	// other than cancellations.
 	PredatesVersion7 bool
 }
 

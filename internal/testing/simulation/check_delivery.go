@@ -16,7 +16,7 @@ func (c *checker) checkDelivery(id ticketID, ticket *decision, sent *request) {
 	}
 	// A client cannot parse a part of an event.
 	hasContent := ran.stream && ran.eventCount > 0 && slices.ContainsFunc(sent.attempts, func(a *attempt) bool {
-		return a.submittedAt < ticket.closedAt && len(a.getReceived()) >= ran.firstEventEnd
+		return a.submittedAt < ticket.closedAt && len(a.getReceived()) >= ran.eventEnds[0]
 	})
 	switch outcome := &ticket.outcome; {
 	case outcome.Cause == protocol.CodeNone:
@@ -25,9 +25,29 @@ func (c *checker) checkDelivery(id ticketID, ticket *decision, sent *request) {
 			c.checkAbandonment(id, ticket, sent)
 		}
 	case outcome.Billed && !hasContent:
-		c.fail(Billing, "ticket %v is cancelled and billed, but no client received content", id)
-	case outcome.Cause == protocol.CodeCancelled && !outcome.Billed && hasContent && c.isPathHealthy(ticket, ran, sent):
-		c.fail(Billing, "ticket %v is cancelled after a client received content, but not billed", id)
+		c.fail(Billing, "ticket %v is billed for %s, but no client received content", id, outcome.Cause)
+	case isBilledOnDelivery(outcome.Cause) && !outcome.Billed && hasContent && c.isPathHealthy(ticket, ran, sent):
+		c.fail(Billing, "ticket %v ends with %s after a client received content, but is not billed", id, outcome.Cause)
+	case outcome.Billed && outcome.Cause.IsCausedByOutput():
+		c.checkDeliveredTokens(id, ticket, sent)
+	}
+}
+
+func isBilledOnDelivery(cause protocol.Code) bool {
+	return cause == protocol.CodeCancelled || cause.IsCausedByOutput()
+}
+
+// checkDeliveredTokens checks that a stream that its own output has ended is billed for the most that a client
+// received. A fault may only lower the bill.
+func (c *checker) checkDeliveredTokens(id ticketID, ticket *decision, sent *request) {
+	ran, receivedBytes := c.executions[id], 0
+	for _, a := range sent.attempts {
+		receivedBytes = max(receivedBytes, len(a.getReceived()))
+	}
+	eventCount, _ := slices.BinarySearch(ran.eventEnds, receivedBytes+1)
+	billed, received := ticket.outcome.CompletionTokens, uint32(eventCount)*ran.body.choiceCount
+	if billed > received || billed < received && c.isPathHealthy(ticket, ran, sent) {
+		c.fail(Billing, "ticket %v is billed for %d tokens, but a client received %d", id, billed, received)
 	}
 }
 

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"time"
 
@@ -22,10 +21,10 @@ type execution struct {
 	worker            *process
 	stream, completed bool
 	// output is all that it has produced. eventCount counts the parts of it with content.
-	output        []byte
-	eventCount    uint32
-	firstEventEnd int // in output
-	endedAt       time.Duration
+	output     []byte
+	eventCount uint32
+	eventEnds  []int // in output
+	endedAt    time.Duration
 }
 
 // getTokens returns counts that no other execution has.
@@ -33,13 +32,16 @@ func (e *execution) getTokens() core.Tokens {
 	return core.Tokens{Prompt: e.number, Completion: e.eventCount * e.body.choiceCount}
 }
 
+// hasInvalidOutput is true for half of the executions that fail.
+func (e *execution) hasInvalidOutput() bool { return e.body.fails && e.number%2 == 0 }
+
 // appendEvent produces the next token of every choice, in bytes that no other event has.
 func (e *execution) appendEvent() []byte {
 	e.eventCount++
 	unit := fmt.Appendf(nil, "%d.%d;", e.number, e.eventCount)
 	event := bytes.Repeat(unit, 1+int(e.body.eventBytes)/len(unit))
 	e.output = append(e.output, event...)
-	e.firstEventEnd = cmp.Or(e.firstEventEnd, len(e.output))
+	e.eventEnds = append(e.eventEnds, len(e.output))
 	return event
 }
 
@@ -81,7 +83,7 @@ func (w *worker) continueExecution(job *core.Job, running *execution) {
 		delay /= time.Duration(running.body.eventCount)
 	}
 	w.scheduleExecutor(delay, running, func(now protocol.Time) {
-		completion := core.Completion{Failed: running.body.fails}
+		completion := core.Completion{Failed: running.body.fails, IsInvalidOutput: running.hasInvalidOutput()}
 		if running.stream {
 			event := running.appendEvent()
 			w.host.Emit(now, job, event, running.getTokens())

@@ -104,8 +104,8 @@ func (t *aggregate) checkBill(r *request, ticket *ticket) {
 	}
 	completed := outcome.State == history.StateCompleted
 	switch {
-	case outcome.Code == history.CodeCancelled:
-		t.checkCancellationBill(r, ticket)
+	case outcome.Code.IsBilledOnDelivery():
+		t.checkPartialBill(r, ticket)
 	case outcome.Billed != completed:
 		t.reportRequest(ruleWrongBill, r, "outcome %s %s has billed %t", outcome.State, outcome.Code, outcome.Billed)
 	case completed:

@@ -4,8 +4,9 @@ import (
 	"github.com/floorguard/floorguard/internal/tools/checker/history"
 )
 
-// checkCancellationBill checks that a cancelled ticket is billed exactly if a gateway wrote content to a client.
-func (t *aggregate) checkCancellationBill(r *request, ticket *ticket) {
+// checkPartialBill checks that a ticket which a cancellation or its own output has ended is billed exactly if a
+// gateway wrote content to a client.
+func (t *aggregate) checkPartialBill(r *request, ticket *ticket) {
 	hasReceived := false
 	mayHaveBeenWritten := false
 	isImpaired := false
@@ -23,9 +24,9 @@ func (t *aggregate) checkCancellationBill(r *request, ticket *ticket) {
 	}
 	switch {
 	case ticket.outcome.Billed && !hasReceived && !mayHaveBeenWritten:
-		t.reportRequest(ruleUndeliveredBill, r, "it was cancelled and billed, but no client received content")
+		t.reportRequest(ruleUndeliveredBill, r, "it was billed for %s, but no client received content", ticket.outcome.Code)
 	case !ticket.outcome.Billed && hasReceived && !isImpaired:
-		t.reportRequest(ruleWrongBill, r, "it was cancelled after a client received content, but not billed")
+		t.reportRequest(ruleWrongBill, r, "it was not billed for %s after a client received content", ticket.outcome.Code)
 	}
 }
 

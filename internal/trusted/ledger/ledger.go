@@ -39,6 +39,7 @@ type Ledger struct {
 	// The fields below belong to the current entry.
 	hasOldRules       bool
 	omitsFreedTickets bool
+	predatesVersion7  bool
 	archiveGeneration uint64
 	gateway           *Gateway // of its latest Gateway record
 }
@@ -71,6 +72,7 @@ func (l *Ledger) Begin(header record.Header) {
 	l.gateway = nil
 	l.hasOldRules = header.HasOldRules
 	l.omitsFreedTickets = header.OmitsFreedTickets
+	l.predatesVersion7 = header.PredatesVersion7
 	l.archiveGeneration = header.ArchiveGeneration
 	if l.hasOldRules {
 		l.archiveGeneration = math.MaxUint64

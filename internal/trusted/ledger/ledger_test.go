@@ -228,3 +228,19 @@ func TestSnapshotKeepsARequestedCancellation(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, restored.FindTicket(1).IsCancelRequested)
 }
+
+func TestFailureIsBillableOnlyForAStreamThatItsOutputEnded(t *testing.T) {
+	for cause := protocol.CodeWorkerLost; cause < protocol.CodeCount; cause++ {
+		for _, test := range []struct{ isStream, predatesVersion7 bool }{{true, false}, {false, false}, {true, true}} {
+			state := newLedger(t, 1, 1)
+			decision := newDecision(state, "a", protocol.CodeNone, protocol.Assured)
+			decision.Attempt.Stream = test.isStream
+			require.NoError(t, state.Apply(decision))
+			require.NoError(t, state.Apply(&record.Assign{Ticket: decision.ID, Assignment: 1, Worker: 1}))
+			state.Begin(record.Header{Time: start, PredatesVersion7: test.predatesVersion7})
+			err := state.Apply(&record.Outcome{Ticket: decision.ID, Outcome: protocol.Outcome{Cause: cause, Billed: true}})
+			isOwnOutput := cause == protocol.CodeOutputTooLarge || cause == protocol.CodeInvalidOutput
+			require.Equal(t, isOwnOutput && test.isStream && !test.predatesVersion7, err == nil, "%s %+v", cause, test)
+		}
+	}
+}

@@ -95,7 +95,7 @@ func (r *partRelay) finishPart(err error) {
 	})
 	switch {
 	case err != nil:
-		b.endCall(c, b.describeFailure(c, err))
+		b.endCall(c, b.describeFailure(c, err, false))
 	case len(batch.inputs) > 0:
 		b.sendNextPart(c)
 	default:

@@ -106,7 +106,7 @@ func (b *Backend) sendCall(c *call, body []byte) {
 	}
 	go func() {
 		if err := b.checkPromptLengths(c); err != nil {
-			b.endCall(c, b.describeFailure(c, err))
+			b.endCall(c, b.describeFailure(c, err, false))
 		} else {
 			c.relay.sendRequest()
 		}
@@ -166,7 +166,7 @@ func (b *Backend) completeCall(now protocol.Time, host *core.Host, c *call, comp
 		c.closeTimer.Stop()
 	}
 	if c.isPromptTooLong && completion.Failed {
-		completion.Body = b.normalizeError([]byte(errPromptTooLong.Error()), http.StatusBadGateway)
+		completion.Body = encodeError(protocol.CodeWorkerError, errPromptTooLong.Error())
 	}
 	hasSucceeded := !completion.Failed && completion.BackendStatus == 0
 	if b.recorder != nil {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/worker/backend/httpclient"
 	"github.com/floorguard/floorguard/internal/worker/core"
 )
@@ -27,13 +28,68 @@ const (
 
 var errOutputTooLarge = errors.New("the output exceeds --max-output-bytes")
 
+// invalidOutputError says that the request's own output is the failure. A stream is billed for its delivered part.
+type invalidOutputError struct {
+	// reason is sent to the tenant, so it must not quote the output.
+	reason string
+}
+
+func (e *invalidOutputError) Error() string { return e.reason }
+
 // serverError is an error that the server reported, by its status or within a response with status 200.
 type serverError struct {
-	status int
-	body   []byte
-	// isOverload says that the response's own status was 429 or 503.
-	isOverload bool
+	status     int
+	body       []byte
 	retryAfter time.Duration
+}
+
+// errRefusedByFinishReason is how SGLang and vLLM refuse a request while a queue is full, or they pause or stop.
+var errRefusedByFinishReason = &serverError{status: http.StatusServiceUnavailable}
+
+// The servers give these errors no status of their own, so only the message identifies them.
+var (
+	// refusalPattern matches a full queue or cache in SGLang, Ollama and llama.cpp.
+	refusalPattern = regexp.MustCompile(`(?i)queue is full|aborted by a higher priority|waiting timeout reached|` +
+		`server busy|no slots? available|server loading model|context size has been exceeded`)
+	// outputErrorPattern matches a parser's error about generated text in llama.cpp, Ollama and vLLM, in this order.
+	outputErrorPattern = regexp.MustCompile(`Failed to parse input at pos|output that does not match|Invalid diff|` +
+		`json\.exception\.type_error\.316|empty grammar stack|` +
+		`error parsing tool call|token repeat limit|` +
+		`tokens remaining in message header|while expecting start token|validation errors? for list\[Function`)
+	// parserErrorPattern is for an error after generated content, which can no longer be about the request's own JSON.
+	parserErrorPattern = regexp.MustCompile(`(?i)\bpars(e|er|ing)\b|\btool|utf-?8|schema|grammar|\bXML\b`)
+	// engineErrorPattern matches the end of vLLM's engine, which a stream reports with status 400.
+	engineErrorPattern = regexp.MustCompile(`(?i)engine|background loop`)
+)
+
+// getMessage returns the error's message, without the fields that may repeat the request.
+func (e *serverError) getMessage() string {
+	if !json.Valid(e.body) {
+		return string(e.body)
+	}
+	fields := gjson.GetManyBytes(e.body, "error.message", "error", "message", "detail")
+	return cmp.Or(fields[0].Str, fields[1].Str, fields[2].Str, fields[3].Str)
+}
+
+// isCausedByOutput reports whether the server has failed on the text that it generated. Any error that is not
+// recognized is the server's own, so a doubt is never billed.
+func (e *serverError) isCausedByOutput(hasContent bool) bool {
+	message := e.getMessage()
+	switch {
+	case isOverloadStatus(e.status):
+		return false
+	case outputErrorPattern.MatchString(message):
+		return true
+	case !hasContent || engineErrorPattern.MatchString(message):
+		return false
+	default:
+		return e.status == http.StatusBadRequest || parserErrorPattern.MatchString(message)
+	}
+}
+
+// isRefusal reports whether the server is busy or not ready. A 4xx may quote the request, so its text proves nothing.
+func (e *serverError) isRefusal() bool {
+	return isOverloadStatus(e.status) || e.status/100 == 5 && refusalPattern.MatchString(e.getMessage())
 }
 
 // Error omits the body, which may quote a tenant's prompt.
@@ -71,44 +127,65 @@ func parseEmbeddedError(body []byte) *serverError {
 		embedded.status = int(status)
 	case errorType == "validation", errorType == "invalid_request_error", errorType == "BadRequestError":
 		embedded.status = http.StatusBadRequest
+	case errorType == "overloaded", errorType == "unavailable_error", errorType == "ServiceUnavailableError",
+		errorType == "SERVICE_UNAVAILABLE":
+		embedded.status = http.StatusServiceUnavailable
 	}
 	return embedded
 }
 
-// describeFailure returns the completion of a call that ended with err.
-func (b *Backend) describeFailure(c *call, err error) core.Completion {
-	completion := core.Completion{Failed: true, IsOutputTooLarge: errors.Is(err, errOutputTooLarge)}
+// describeFailure returns the completion of a call that ended with err. hasContent says that the server has sent
+// generated content.
+func (b *Backend) describeFailure(c *call, err error, hasContent bool) core.Completion {
 	reported, _ := errors.AsType[*serverError](err)
-	if errors.Is(err, httpclient.ErrNotSent) {
-		completion.IsUnsent = true
-		reported = &serverError{
-			status:     http.StatusServiceUnavailable,
-			body:       []byte(`{"message":"the model server is unreachable","type":"server_error"}`),
-			isOverload: true,
-		}
+	if reported != nil && reported.isCausedByOutput(hasContent) {
+		err = &invalidOutputError{"the model server failed on the generated output, " +
+			"for example on invalid UTF-8, a malformed tool call or an endless repetition"}
 	}
-	switch {
-	case reported == nil:
-		return completion
-	case reported.status == http.StatusNotFound && c.job.Endpoint == c.request.profile.endpoint:
-		// The worker chose the model's name, and a probe has used this endpoint, so the server has lost one of them.
-		completion.Body = b.normalizeError(reported.body, http.StatusBadGateway)
-		return completion
-	case reported.status == http.StatusNotImplemented:
-		// The request is for an endpoint or a feature that the model lacks.
-		completion.BackendStatus = http.StatusBadRequest
-	case reported.isOverload, reported.status/100 == 4 && reported.status != http.StatusUnauthorized:
-		// The key that a 401 refuses is the worker's, so that is no error of the tenant.
-		completion.BackendStatus = uint16(reported.status)
-	case reported.status/100 == 5:
-		completion.Body = b.normalizeError(reported.body, http.StatusBadGateway)
-		return completion
-	default:
-		return completion
+	completion := core.Completion{Failed: true, IsOutputTooLarge: errors.Is(err, errOutputTooLarge)}
+	switch invalid, _ := errors.AsType[*invalidOutputError](err); {
+	case invalid != nil:
+		completion.IsInvalidOutput = true
+		completion.Body = encodeError(protocol.CodeInvalidOutput, invalid.reason)
+	case errors.Is(err, httpclient.ErrNotSent):
+		completion.IsUnsent, completion.BackendStatus = true, http.StatusServiceUnavailable
+		completion.Body = encodeError(protocol.CodeWorkerError, "the model server is unreachable")
+	case reported != nil:
+		completion.BackendStatus, completion.Body = b.translateError(c, reported, hasContent)
+		completion.RetryAfter = reported.retryAfter
 	}
-	completion.RetryAfter = reported.retryAfter
-	completion.Body = b.normalizeError(reported.body, int(completion.BackendStatus))
 	return completion
+}
+
+// translateError returns core.Completion's BackendStatus and Body. The text of a 5xx, or of any error after generated
+// content, may quote output that is not billed, so only that of another 4xx is forwarded.
+func (b *Backend) translateError(c *call, reported *serverError, hasContent bool) (backendStatus uint16, body []byte) {
+	status := reported.status
+	switch {
+	case status == http.StatusNotImplemented:
+		// The request is for an endpoint or a feature that the model lacks.
+		status = http.StatusBadRequest
+	case status/100 == 5 && reported.isRefusal():
+		return http.StatusServiceUnavailable,
+			encodeError(protocol.CodeWorkerError, "the model server is busy or not ready; retry later")
+	}
+	// The key that a 401 refuses is the worker's. So is the model's name, and a probe has used this endpoint.
+	isTenantError := status/100 == 4 && status != http.StatusUnauthorized &&
+		(status != http.StatusNotFound || c.job.Endpoint != c.request.profile.endpoint)
+	if isTenantError {
+		backendStatus = uint16(status)
+	}
+	if isTenantError && !hasContent {
+		return backendStatus, b.normalizeError(reported.body, status)
+	}
+	message := fmt.Sprintf("the model server failed the request with status %d", reported.status)
+	return backendStatus, encodeError(protocol.CodeWorkerError, message)
+}
+
+func encodeError(cause protocol.Code, message string) []byte {
+	object := map[string]any{"message": message, "type": "server_error", "param": nil, "code": cause.String()}
+	encoded, _ := encodeJSON(map[string]any{"error": object}) // Strings always encode.
+	return encoded
 }
 
 // normalizeError converts a model server's error body to OpenAI's error object with a string code.
@@ -119,7 +196,7 @@ func (b *Backend) normalizeError(body []byte, status int) []byte {
 		"param":   nil,
 		"code":    "invalid_request",
 	}
-	if isOverloadStatus(status) || status == http.StatusBadGateway {
+	if isOverloadStatus(status) {
 		object["type"], object["code"] = "server_error", "worker_error"
 	}
 	if json.Valid(body) {
@@ -134,9 +211,6 @@ func (b *Backend) normalizeError(body []byte, status int) []byte {
 				object[name] = value
 			}
 		}
-	}
-	if status == http.StatusBadGateway {
-		object["code"] = "worker_error"
 	}
 	message := cmp.Or(object["message"].(string), http.StatusText(status))
 	message = b.hideServerModel(message[:min(len(message), 2*maxErrorMessageBytes)])

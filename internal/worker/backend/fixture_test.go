@@ -164,6 +164,7 @@ func (f *fixture) cancelRequest(id uint64) {
 func (f *fixture) waitForResult(id uint64) (result protocol.Result, stream string) {
 	f.t.Helper()
 	f.waitUntil("result", func() (found bool) {
+		f.replies.AnswerAckRequests(protocol.Time(1).Add(time.Since(f.epoch)), f.host)
 		result, found = f.replies.Results[id]
 		stream = f.replies.Streams[id]
 		return found

@@ -129,7 +129,7 @@ func (r *relay) buildCompletion(err error) (completion core.Completion) {
 	case status == 0:
 	case status != http.StatusOK:
 		// A truncated error body is still the best description available.
-		err = &serverError{status, r.body, isOverloadStatus(status), parseRetryAfter(r.head.RetryAfter)}
+		err = &serverError{status, r.body, parseRetryAfter(r.head.RetryAfter)}
 	case r.request.isStream && (err == nil || r.scanner.isDone):
 		err = r.finishStream()
 	case err == nil:
@@ -138,7 +138,7 @@ func (r *relay) buildCompletion(err error) (completion core.Completion) {
 	if err == nil {
 		completion = core.Completion{Body: r.body, FirstToken: r.firstToken}
 	} else {
-		completion = b.describeFailure(r.call, err)
+		completion = b.describeFailure(r.call, err, r.firstToken != 0)
 		if r.sequences != nil && r.sequences.firstIndex > 0 && completion.IsUnsent {
 			completion = core.Completion{Failed: true} // The server has run the earlier parts.
 		}
@@ -194,11 +194,8 @@ func (r *relay) finishStream() (err error) {
 	if r.trailerTimer != nil {
 		r.trailerTimer.Stop()
 	}
-	if err := r.scanner.scanEnd(); err != nil {
-		return err
-	}
-	if err := r.counter.checkFinished(); err != nil {
-		return err
+	if err := cmp.Or(r.scanner.scanEnd(), r.counter.checkFinished()); err != nil {
+		return cmp.Or(r.counter.checkRepetition(), err)
 	}
 	if len(r.usageEvent) > 0 && !r.request.hidesUsage {
 		r.emitEvent(r.usageEvent, false)

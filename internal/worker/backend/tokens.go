@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -12,8 +13,12 @@ import (
 	"github.com/floorguard/floorguard/internal/worker/core"
 )
 
-// minOllamaContextTokens is the lower bound of a context length that Ollama did not report.
-const minOllamaContextTokens = 4
+const (
+	// minOllamaContextTokens is the lower bound of a context length that Ollama did not report.
+	minOllamaContextTokens = 4
+	// maxOllamaRepeatCount is the most repetitions of a token that Ollama sends. It ends the stream at the next.
+	maxOllamaRepeatCount = 30
+)
 
 // tokenCounter adds up the tokens of one response over all its choices and prompts. A count that the server
 // reports replaces the estimate from the content so far.
@@ -42,6 +47,9 @@ type tokenCounter struct {
 	isPerChoice bool
 	// runningTotal is the latest event's usage, while that may cover all choices.
 	runningTotal core.Tokens
+	// lastToken is the text of Ollama's latest event, which repeatCount earlier events in a row have had too.
+	lastToken   string
+	repeatCount int
 }
 
 // indexedValues maps indexes to values. Most responses use only index 0, which needs no allocation.
@@ -127,6 +135,24 @@ func (t *tokenCounter) checkFinished() error {
 	return nil
 }
 
+func (t *tokenCounter) recordRepetition(choice gjson.Result) {
+	token := strings.TrimSpace(cmp.Or(choice.Get("delta.content").Str, choice.Get("delta.reasoning").Str,
+		choice.Get("text").Str))
+	if token == t.lastToken {
+		t.repeatCount++
+	} else {
+		t.lastToken, t.repeatCount = strings.Clone(token), 0
+	}
+}
+
+// checkRepetition takes a stream that has ended early, and fails if Ollama's limit on repetitions has ended it.
+func (t *tokenCounter) checkRepetition() error {
+	if t.repeatCount < maxOllamaRepeatCount {
+		return nil
+	}
+	return &invalidOutputError{fmt.Sprintf("the model repeated one token over %d times", maxOllamaRepeatCount)}
+}
+
 // formatUsage returns the totals as a usage object.
 func (t *tokenCounter) formatUsage() string {
 	return fmt.Sprintf(`{"completion_tokens":%d,"prompt_tokens":%d,"total_tokens":%d}`,
@@ -140,12 +166,15 @@ func (t *tokenCounter) addDocument(d *document) (summary documentSummary, err er
 			continue
 		}
 		index, estimate, finishReason := readChoice(choice)
-		if finishReason == "abort" || finishReason == "error" {
+		if isAborted := finishReason == "abort" || finishReason == "rejected"; isAborted && t.contentTokens+estimate == 0 {
+			return summary, errRefusedByFinishReason
+		} else if isAborted || finishReason == "error" {
 			return summary, fmt.Errorf("the server ended a choice with the finish_reason %q", finishReason)
 		}
-		if estimate > 1 && t.request.isStream && t.request.profile.progress == progressOllama &&
+		if estimate > 0 && t.request.isStream && t.request.profile.progress == progressOllama &&
 			!choice.Get("delta.tool_calls").Exists() {
 			estimate = 1 // Ollama sends an event for each token, and a token such as ";\n//" has two words.
+			t.recordRepetition(choice)
 		}
 		summary.choiceCount++
 		t.hasChoice = true

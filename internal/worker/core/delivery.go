@@ -18,6 +18,7 @@ func (h *Host) Emit(now protocol.Time, job *Job, events []byte, tokens Tokens) {
 	h.appendEvents(now, job, events, true)
 	if job.phase == phaseRunning {
 		job.setTokens(tokens)
+		job.recordContent(tokens)
 	}
 }
 
@@ -133,6 +134,9 @@ func (h *Host) cancelForClient(now protocol.Time, job *Job, reason protocol.Stop
 }
 
 func (j *Job) updateRecipients(ack *protocol.Ack) {
+	if ack.HasDeliveredContent {
+		j.delivery.byteCount = max(j.delivery.byteCount, ack.DeliveredBytes)
+	}
 	index := slices.Index(j.recipients, ack.Recipient)
 	if ack.HasDeliveredContent && index < 0 {
 		j.recipients = append(j.recipients, ack.Recipient)
@@ -143,15 +147,17 @@ func (j *Job) updateRecipients(ack *protocol.Ack) {
 
 func (j *Job) hasDeliveredContent() bool { return len(j.recipients) > 0 }
 
-func (j *Job) awaitsAcks() bool { return j.pendingAckCount > 0 && !j.hasDeliveredContent() }
+func (j *Job) awaitsAcks() bool {
+	return j.pendingAckCount > 0 && (!j.hasDeliveredContent() || j.outcome.Cause.IsCausedByOutput())
+}
 
 func (j *Job) isBilled() bool {
 	return j.outcome.Cause == protocol.CodeNone || j.stopReason == protocol.StopCancelBilled ||
-		j.stopReason == protocol.StopCancel && j.hasDeliveredContent()
+		(j.stopReason == protocol.StopCancel || j.outcome.Cause.IsCausedByOutput()) && j.hasDeliveredContent()
 }
 
 func (h *Host) finishAwaitingJob(now protocol.Time, job *Job) {
-	h.finishJob(now, job, nil)
+	h.finishJob(now, job, job.delivery.errorBody)
 	h.recycleJob(job)
 }
 

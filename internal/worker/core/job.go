@@ -22,7 +22,7 @@ const (
 	phaseRunning            // holds a slot
 	phaseCancelling         // holds a slot; the outcome follows when the executor stops
 	phaseAborted            // holds a slot; the outcome is already sent
-	phaseAwaitingAcks       // cancelled and stopped; the outcome follows when its bill is known
+	phaseAwaitingAcks       // cancelled or failed, and stopped; the outcome follows when its bill is known
 )
 
 // Job is one assignment, from its first Dispatch until it is rejected or its
@@ -66,6 +66,7 @@ type Job struct {
 	stopReason      protocol.StopReason
 	recipients      []uint64
 	pendingAckCount int
+	delivery        streamDelivery
 	outcome         protocol.Outcome
 	// buffer holds the request body while queued.
 	buffer      []byte
@@ -156,7 +157,7 @@ func (h *Host) recycleJob(job *Job) {
 	clear(job.stopWaiters)
 	*job = Job{
 		buffer: job.buffer[:0], attachments: job.attachments[:0],
-		stopWaiters: job.stopWaiters[:0], recipients: job.recipients[:0],
+		stopWaiters: job.stopWaiters[:0], recipients: job.recipients[:0], delivery: job.delivery.recycle(),
 	}
 	h.freeJobs = append(h.freeJobs, job)
 }

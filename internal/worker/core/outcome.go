@@ -30,6 +30,8 @@ type Completion struct {
 	RetryAfter time.Duration
 	// IsOutputTooLarge says that the executor stopped at Limits.MaxOutputBytes; it implies Failed.
 	IsOutputTooLarge bool
+	// IsInvalidOutput, with Failed, says that the output itself is the failure, and not the server.
+	IsInvalidOutput bool
 	// Body is the response of a unary job or, after a failure, {"error": {...}} or nil.
 	// The Host retains one that is longer than protocol.OutputBlockBytes, and copies any other.
 	Body []byte
@@ -48,6 +50,9 @@ func (h *Host) Complete(now protocol.Time, job *Job, completion Completion) {
 		switch {
 		case completion.IsOutputTooLarge || len(completion.Body) > h.limits.MaxOutputBytes:
 			outcome.Cause = protocol.CodeOutputTooLarge
+		case completion.IsInvalidOutput:
+			outcome.Cause = protocol.CodeInvalidOutput
+			body = completion.Body
 		case completion.BackendStatus != 0:
 			outcome.Cause = protocol.CodeWorkerError
 			outcome.BackendStatus = completion.BackendStatus
@@ -78,6 +83,9 @@ func (h *Host) Complete(now protocol.Time, job *Job, completion Completion) {
 		worker.promptJob = nil
 	}
 	job.setTokens(completion.Tokens)
+	if outcome.Cause.IsCausedByOutput() && job.phase != phaseAborted {
+		job.requestDeliveredBytes(body)
+	}
 	switch {
 	case job.phase == phaseAborted:
 		h.recycleJob(job)
@@ -122,6 +130,9 @@ func (h *Host) finishJob(now protocol.Time, job *Job, body []byte) {
 	outcome := &job.outcome
 	outcome.Execution = now.Sub(job.start)
 	outcome.Billed = job.isBilled()
+	if outcome.Billed && outcome.Cause.IsCausedByOutput() {
+		job.excludeUndeliveredTokens()
+	}
 	outcome.Estimated = outcome.Estimated && outcome.Billed
 	h.Counters.Outcomes[outcome.Cause]++
 	if outcome.Cause == protocol.CodeNone {

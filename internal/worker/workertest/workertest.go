@@ -35,6 +35,7 @@ type Replies struct {
 	LastChunk protocol.Chunk
 	// contentAcks is what a gateway that delivers every Chunk would acknowledge.
 	contentAcks []protocol.Ack
+	ackRequests []protocol.AckRequest
 }
 
 // NewReplies returns a collector with a new session.
@@ -61,8 +62,11 @@ func (r *Replies) Send(frame protocol.Frame, message codec.Codable) {
 		}
 		if message.HasContent {
 			r.contentAcks = append(r.contentAcks,
-				protocol.Ack{Ticket: protocol.DecisionID(message.Handle), HasDeliveredContent: true})
+				protocol.Ack{Ticket: protocol.DecisionID(message.Handle), HasDeliveredContent: true,
+					DeliveredBytes: uint64(len(r.Streams[message.Handle]))})
 		}
+	case *protocol.AckRequest:
+		r.ackRequests = append(r.ackRequests, *message)
 	case *protocol.StopReply:
 		r.StopReplies = append(r.StopReplies, *message)
 	}
@@ -72,6 +76,15 @@ func (r *Replies) Send(frame protocol.Frame, message codec.Codable) {
 func (r *Replies) AcknowledgeContent(now protocol.Time, host *core.Host) {
 	host.HandleAcks(now, r.Session, &protocol.Acks{Acks: r.contentAcks})
 	r.contentAcks = nil
+}
+
+// AnswerAckRequests answers as a gateway that has delivered every Chunk.
+func (r *Replies) AnswerAckRequests(now protocol.Time, host *core.Host) {
+	for _, request := range r.ackRequests {
+		r.AcknowledgeContent(now, host)
+		host.HandleAcks(now, r.Session, &protocol.Acks{Answered: request})
+	}
+	r.ackRequests = nil
 }
 
 // Records is an executionlog.Recorder that keeps the ends of executions.

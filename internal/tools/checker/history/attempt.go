@@ -69,12 +69,14 @@ const (
 	CodeRequestTooLarge
 	CodeResultUnavailable
 	CodeResultLost
+	CodeOutputTooLarge
+	CodeInvalidOutput
 )
 
 var codeNames = []string{"", "other", "overloaded", "capacity_shortfall", "guard_unavailable", "cancelled",
 	"result_expired", "request_id_conflict", "request_not_found", "worker_lost", "worker_error", "gateway_lost",
 	"preempted", "timeout", "invalid_request", "request_id_expired", "invalid_api_key", "model_not_found",
-	"request_too_large", "result_unavailable", "result_lost"}
+	"request_too_large", "result_unavailable", "result_lost", "output_too_large", "invalid_output"}
 
 // ParseCode maps an API error code to a Code, and an undocumented one to CodeOther.
 func ParseCode(text string) Code {
@@ -88,6 +90,11 @@ func (c Code) String() string { return getName(codeNames, c) }
 
 // IsClientError reports whether the code says that the request itself was unacceptable.
 func (c Code) IsClientError() bool { return CodeInvalidRequest <= c && c <= CodeRequestTooLarge }
+
+// IsBilledOnDelivery reports whether a failure with the code is billed exactly if content was delivered.
+func (c Code) IsBilledOnDelivery() bool {
+	return c == CodeCancelled || c == CodeOutputTooLarge || c == CodeInvalidOutput
+}
 
 // IsInconclusive reports whether the code says nothing about the outcome of a ticket, and asks for a retry.
 func (c Code) IsInconclusive() bool { return c == CodeGuardUnavailable || c == CodeResultUnavailable }

@@ -1,0 +1,75 @@
+package core
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+// A stream that its own output ends (protocol.Code.IsCausedByOutput) is billed for the events that a gateway has
+// written to a client. A slow client may be far behind the executor, so the outcome waits for the gateways' offsets.
+
+// retainedMarkCount is the most contentMarks for which a recycled job keeps memory.
+const retainedMarkCount = 1024
+
+// contentMark is the count of completion tokens at the end of an event with generated content.
+type contentMark struct {
+	endOffset, tokenCount uint32
+	isEstimated           bool
+}
+
+// streamDelivery relates what clients have received of a running stream to its tokens.
+type streamDelivery struct {
+	marks []contentMark
+	// byteCount is the highest protocol.Ack.DeliveredBytes.
+	byteCount uint64
+	// errorBody is the Completion.Body of a failure whose outcome waits for Acks.
+	errorBody []byte
+}
+
+func (d *streamDelivery) recycle() streamDelivery {
+	if cap(d.marks) > retainedMarkCount {
+		return streamDelivery{}
+	}
+	return streamDelivery{marks: d.marks[:0]}
+}
+
+func (j *Job) recordContent(tokens Tokens) {
+	if j.stream != nil {
+		mark := contentMark{uint32(j.stream.getLength()), tokens.Completion, tokens.IsEstimated}
+		j.delivery.marks = append(j.delivery.marks, mark)
+	}
+}
+
+// requestDeliveredBytes asks each attached gateway for its offset. No later Read of the stream is answered.
+func (j *Job) requestDeliveredBytes(errorBody []byte) {
+	if len(j.delivery.marks) == 0 {
+		return
+	}
+	j.delivery.errorBody = slices.Clone(errorBody)
+	for _, target := range j.attachments {
+		if !target.session.isClosed() {
+			j.pendingAckCount++
+			request := protocol.AckRequest{Shard: j.Shard, Ticket: j.Ticket, Handle: target.handle}
+			target.session.send(protocol.FrameAckRequest, &request)
+		}
+	}
+}
+
+// excludeUndeliveredTokens lowers the outcome's completion tokens to those of the last delivered event.
+func (j *Job) excludeUndeliveredTokens() {
+	marks, outcome := j.delivery.marks, &j.outcome
+	count := sort.Search(len(marks), func(index int) bool { return uint64(marks[index].endOffset) > j.delivery.byteCount })
+	if count == len(marks) && outcome.Cause == protocol.CodeInvalidOutput {
+		return // All content was delivered, and the final counts may be the server's own.
+	}
+	var last contentMark
+	if count > 0 {
+		last = marks[count-1]
+	}
+	if last.tokenCount < outcome.CompletionTokens {
+		outcome.CompletionTokens = last.tokenCount
+		outcome.Estimated = outcome.Estimated || last.isEstimated
+	}
+}

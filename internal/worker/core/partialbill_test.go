@@ -1,0 +1,64 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/worker/core"
+)
+
+func TestStreamThatItsOutputEndsIsBilledForItsDeliveredEvents(t *testing.T) {
+	const event, errorBody = "event\n\n", `{"error":{}}`
+	invalid := core.Completion{Failed: true, IsInvalidOutput: true, Body: []byte(errorBody)}
+	for name, test := range map[string]struct {
+		completion core.Completion
+		eventCount int
+		// deliveredBytes is the gateway's answer, or -1 if it has acknowledged only the first event and is silent.
+		deliveredBytes int
+		cause          protocol.Code
+		// billedTokens is 0 for no bill.
+		billedTokens uint32
+	}{
+		"invalid, all delivered":   {invalid, 3, 3 * len(event), protocol.CodeInvalidOutput, 99},
+		"invalid, slow client":     {invalid, 3, 3*len(event) - 1, protocol.CodeInvalidOutput, 2},
+		"invalid, none delivered":  {invalid, 3, 0, protocol.CodeInvalidOutput, 0},
+		"invalid, silent gateway":  {invalid, 3, -1, protocol.CodeInvalidOutput, 1},
+		"the host's output limit":  {core.Completion{}, 9, 5 * len(event), protocol.CodeOutputTooLarge, 5},
+		"the executor's limit":     {core.Completion{IsOutputTooLarge: true}, 3, 3 * len(event), protocol.CodeOutputTooLarge, 3},
+		"the server's own failure": {core.Completion{Failed: true}, 3, 3 * len(event), protocol.CodeWorkerError, 0},
+	} {
+		limits := core.NewDefaultLimits()
+		limits.MaxOutputBytes = 5 * len(event)
+		f := newFixture(limits, 1, time.Second)
+		f.sendDispatch(1)
+		for count := range uint32(test.eventCount) {
+			f.host.Emit(f.now, f.jobs[1], []byte(event), core.Tokens{Prompt: 7, Completion: count + 1})
+		}
+		acks := &protocol.Acks{Acks: []protocol.Ack{{Ticket: 1, HasDeliveredContent: true, DeliveredBytes: uint64(len(event))}}}
+		if test.deliveredBytes != 0 {
+			f.host.HandleAcks(f.now, f.Session, acks)
+		}
+		test.completion.Tokens = core.Tokens{Prompt: 7, Completion: 99}
+		f.host.Complete(f.now, f.jobs[1], test.completion)
+		require.Zero(t, f.worker.GetUsedSlots(), "%s: the slot does not wait for the gateway", name)
+		if test.deliveredBytes < 0 {
+			f.advanceTime(time.Second)
+		} else {
+			acks.Answered.Ticket = 1
+			acks.Acks[0].HasDeliveredContent, acks.Acks[0].DeliveredBytes = test.deliveredBytes > 0, uint64(test.deliveredBytes)
+			f.host.HandleAcks(f.now, f.Session, acks)
+		}
+		result := f.Results[1]
+		require.Equal(t, test.cause, result.Outcome.Cause, name)
+		require.Equal(t, test.billedTokens > 0, result.Outcome.Billed, name)
+		if result.Outcome.Billed {
+			require.Equal(t, test.billedTokens, result.Outcome.CompletionTokens, name)
+		}
+		if test.completion.IsInvalidOutput {
+			require.JSONEq(t, errorBody, string(result.Body), name)
+		}
+	}
+}
