@@ -10,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 // TenantsFile is the desired tenants and contracts. Its JSON form is the admin API's.
@@ -19,11 +20,13 @@ type TenantsFile struct {
 	Tenants []Tenant `yaml:"tenants" json:"tenants"`
 }
 
-// Settings are the cluster-wide timeouts. A zero field keeps the cluster's current value.
+// Settings are the cluster-wide settings. A zero field keeps the cluster's current value.
 type Settings struct {
 	RequestTimeout     time.Duration `yaml:"request_timeout,omitempty" json:"request_timeout_ns,omitempty"`
 	QueueTimeout       time.Duration `yaml:"queue_timeout,omitempty" json:"queue_timeout_ns,omitempty"`
 	RequestIDRetention time.Duration `yaml:"request_id_retention,omitempty" json:"request_id_retention_ns,omitempty"`
+	// ResultStore is a URL, or catalog.LocalResultStore.
+	ResultStore string `yaml:"result_store,omitempty" json:"result_store,omitempty"`
 }
 
 // Tenant is one customer. Without contracts, all of its traffic is best-effort.
@@ -89,6 +92,11 @@ func (f *TenantsFile) validate(document *Document) error {
 		{"request_id_retention", int64(f.Settings.RequestIDRetention)},
 	}); err != nil {
 		return err
+	}
+	if f.Settings.ResultStore != "" {
+		if err := catalog.CheckResultStore(f.Settings.ResultStore); err != nil {
+			return document.Errorf([]any{"settings", "result_store"}, "%w", err)
+		}
 	}
 	firstIndexes := make(map[string]int, len(f.Tenants))
 	for index, tenant := range f.Tenants {

@@ -74,6 +74,9 @@ func buildApplyCommand(body ApplyRequest, gateways []guard.GatewayContact) (cont
 				return err
 			}
 		}
+		if err := current.ReplaceResultStore(body.Settings.ResultStore, change); err != nil {
+			return err
+		}
 		if err := control.ApplyTenants(specs, body.Prune)(current, change); err != nil {
 			return err
 		}
@@ -140,11 +143,13 @@ type field struct {
 	value any
 }
 
-func listSettingsFields(settings catalog.Settings) []field {
+func listSettingsFields(current *catalog.Catalog) []field {
+	settings := current.Settings
 	return []field{
 		{"request_timeout", settings.RequestTimeout.String()},
 		{"queue_timeout", settings.QueueTimeout.String()},
 		{"request_id_retention", settings.RequestIDRetention.String()},
+		{"result_store", current.GetResultStore()},
 	}
 }
 
@@ -182,8 +187,8 @@ func listChanges(before, after *catalog.Catalog) []Change {
 	changes := appendChange(
 		[]Change{},
 		Change{Kind: "settings"},
-		listSettingsFields(before.Settings),
-		listSettingsFields(after.Settings),
+		listSettingsFields(before),
+		listSettingsFields(after),
 	)
 	oldPlan, newPlan := before.Plans.GetLatest(), after.Plans.GetLatest()
 	contracts := slices.Concat(oldPlan.Contracts, newPlan.Contracts)

@@ -75,6 +75,8 @@ type Change struct {
 	ShardCreations []ShardCreation
 	// UnmergedShards replace the catalog's entries of the same shards.
 	UnmergedShards []UnmergedShard
+	// ResultStores replaces the whole list, unless it is empty.
+	ResultStores []ResultStore
 }
 
 // Code implements codec.Codable.
@@ -152,6 +154,11 @@ func (h *Change) Code(c *codec.Coder) {
 	} else if c.IsDecoding() {
 		h.UnmergedShards = nil
 	}
+	if version >= formatVersion {
+		codec.Slice(c, &h.ResultStores)
+	} else if c.IsDecoding() {
+		h.ResultStores = nil
+	}
 }
 
 // Catalog is the control state after some change. The zero value is empty.
@@ -181,6 +188,7 @@ type Catalog struct {
 	SubjectTokens    SubjectTokens
 	ShardCreations   []ShardCreation
 	UnmergedShards   []UnmergedShard
+	ResultStores     []ResultStore
 	// ChecksReservations never returns to false.
 	ChecksReservations bool
 	// TenantIDsEpoch is the last epoch in which Tenants was found to have the tenant IDs of every shard.
@@ -243,6 +251,9 @@ func (c *Catalog) ApplyReusingWorkers(change *Change) *Catalog {
 			return removed
 		})
 	}
+	if len(change.ResultStores) > 0 {
+		next.ResultStores = change.ResultStores
+	}
 	if change.Restore.Epoch != 0 {
 		next.Restore = change.Restore
 	}
@@ -300,6 +311,7 @@ func (c *Catalog) Snapshot() *Change {
 		TenantIDsEpoch:     c.TenantIDsEpoch,
 		ShardCreations:     c.ShardCreations,
 		UnmergedShards:     c.UnmergedShards,
+		ResultStores:       c.ResultStores,
 	}
 }
 

@@ -1,0 +1,130 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"net/url"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/codec"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+const (
+	// LocalResultStore is the value of the setting result_store that selects each worker's data directory.
+	LocalResultStore = "data-dir"
+	// maxResultStores bounds the reads of one lookup.
+	maxResultStores        = 8
+	maxResultStoreURLBytes = 1024
+	// resultStoreOverlap exceeds the time for which a worker that has missed a change of the setting gets tickets.
+	resultStoreOverlap = time.Minute
+)
+
+// ResultStore is a value of the setting result_store. Catalog.ResultStores has the current one first, and then the
+// earlier ones that may still have results. An empty list means LocalResultStore.
+type ResultStore struct {
+	URL string
+	// ReplacedAt is 0 for the current store.
+	ReplacedAt protocol.Time
+}
+
+// Code implements codec.Codable.
+func (s *ResultStore) Code(c *codec.Coder) {
+	codec.String(c, &s.URL)
+	codec.Int(c, &s.ReplacedAt)
+}
+
+// GetResultStore returns the setting result_store.
+func (c *Catalog) GetResultStore() string {
+	if len(c.ResultStores) == 0 {
+		return LocalResultStore
+	}
+	return c.ResultStores[0].URL
+}
+
+// ListSharedResultStores returns the URLs of the shared stores that may have the result of a ticket of window or later.
+func (c *Catalog) ListSharedResultStores(window protocol.Window) (urls []string) {
+	for _, store := range c.ResultStores {
+		if store.URL != LocalResultStore && store.mayHaveWindow(window) {
+			urls = append(urls, store.URL)
+		}
+	}
+	return urls
+}
+
+func (s ResultStore) mayHaveWindow(window protocol.Window) bool {
+	return s.ReplacedAt == 0 || window <= s.ReplacedAt.Add(resultStoreOverlap).Window()
+}
+
+// GetOldestResultWindow returns the window before which every ticket's request ID has expired, so that no client can
+// ask for its result.
+func (c *Catalog) GetOldestResultWindow() protocol.Window {
+	return c.Time.Add(-c.Settings.RequestIDRetention).Add(-c.Settings.RequestTimeout).Window()
+}
+
+// ReplaceResultStore makes change set result_store to value, unless that is empty.
+func (c *Catalog) ReplaceResultStore(value string, change *Change) error {
+	if value == "" || value == c.GetResultStore() {
+		return nil
+	}
+	if err := CheckResultStore(value); err != nil {
+		return err
+	}
+	stores := []ResultStore{{URL: value}}
+	for _, store := range c.ResultStores {
+		if store.ReplacedAt == 0 {
+			store.ReplacedAt = max(c.Time, change.Time)
+		}
+		if store.URL != value && store.URL != LocalResultStore && store.mayHaveWindow(c.GetOldestResultWindow()) {
+			stores = append(stores, store)
+		}
+	}
+	if len(stores) > maxResultStores {
+		return fmt.Errorf("result_store has had %d values within request_id_retention, which is the limit; "+
+			"use one of them, or wait", maxResultStores)
+	}
+	change.ResultStores = stores
+	return nil
+}
+
+// CheckResultStore returns an error unless value is valid for the setting result_store. The error omits value, which
+// may have a secret.
+func CheckResultStore(value string) error {
+	if value == LocalResultStore {
+		return nil
+	}
+	location, err := url.Parse(value)
+	switch {
+	case len(value) > maxResultStoreURLBytes:
+		return fmt.Errorf("result_store has %d bytes, expected at most %d", len(value), maxResultStoreURLBytes)
+	case err != nil || location.Fragment != "":
+	case location.User != nil:
+		return errors.New("result_store must have no credentials; give them in the environment of workers and gateways")
+	case location.Scheme == "file" && location.Host == "" && location.RawQuery == "" && path.IsAbs(location.Path):
+		return nil
+	case location.Scheme == "s3" && location.Host != "" && location.Port() == "":
+		return checkS3Parameters(location.RawQuery)
+	}
+	return errors.New("result_store must be s3://BUCKET/PREFIX, file:///ABSOLUTE/PATH or " + LocalResultStore)
+}
+
+func checkS3Parameters(rawQuery string) error {
+	parameters, err := url.ParseQuery(rawQuery)
+	if err != nil {
+		return errors.New("result_store has a malformed query")
+	}
+	for name, values := range parameters {
+		isValid := name == "region" && values[0] != "" ||
+			name == "use_path_style" && slices.Contains([]string{"true", "false"}, values[0])
+		if endpoint, err := url.Parse(values[0]); name == "endpoint" && err == nil {
+			isValid = (endpoint.Scheme == "http" || endpoint.Scheme == "https") && endpoint.Host != "" && endpoint.User == nil
+		}
+		if !isValid || len(values) > 1 {
+			return fmt.Errorf("result_store has an invalid parameter %q; expected at most one each of region=NAME, "+
+				"endpoint=http[s]://HOST and use_path_style=true|false", name)
+		}
+	}
+	return nil
+}
