@@ -61,11 +61,13 @@ func (m *machine) buildNode(role pki.Role, index int, host string, port, opsPort
 		Address: joinHostPort(host, port),
 		OpsURL:  "http://" + joinHostPort(host, opsPort),
 		LogFile: filepath.Join(m.outputDirectory, name+".log"),
-		Argv:    slices.Concat(argv, m.scenario.Cluster.Arguments[string(role)], m.scenario.Cluster.Arguments[name]),
+		Argv:    clusterfile.OverrideFlags(argv, m.scenario.Cluster.Arguments[string(role)], m.scenario.Cluster.Arguments[name]),
 	}}
 }
 
-func (n *placedNode) addArguments(arguments ...string) { n.Argv = append(n.Argv, arguments...) }
+func (n *placedNode) addArguments(arguments ...string) {
+	n.Argv = clusterfile.OverrideFlags(n.Argv, arguments)
+}
 
 // buildNodes returns every process of the cluster. No flag tunes a process, unless the scenario has it.
 func (m *machine) buildNodes() (nodes []placedNode) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/floorguard/floorguard/internal/cli/config"
@@ -45,4 +46,36 @@ func loadFlagValues(flags *pflag.FlagSet) error {
 		return errors.Join(failures...)
 	}
 	return config.LoadFlagFile(configFlag.Value.String(), flags)
+}
+
+// singleValue is a flag's value that fails if it is set twice. pflag would keep the last value.
+type singleValue struct {
+	pflag.Value
+	flag *pflag.Flag
+}
+
+func (v singleValue) Set(text string) error {
+	if v.flag.Changed {
+		return errors.New("the flag is repeated, but takes only one value")
+	}
+	return v.Value.Set(text)
+}
+
+// rejectRepeatedFlags applies singleValue to each flag of command and its subcommands, except the lists.
+func rejectRepeatedFlags(command *cobra.Command) {
+	wrapValue := func(flag *pflag.Flag) {
+		switch flag.Value.(type) {
+		case pflag.SliceValue, singleValue:
+			return
+		}
+		flag.Value = singleValue{flag.Value, flag}
+		if flag.DefValue == "0s" {
+			flag.DefValue = "0" // The help omits only this spelling of a wrapped value's zero.
+		}
+	}
+	command.Flags().VisitAll(wrapValue)
+	command.PersistentFlags().VisitAll(wrapValue)
+	for _, subcommand := range command.Commands() {
+		rejectRepeatedFlags(subcommand)
+	}
 }

@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 	"github.com/stretchr/testify/require"
 )
@@ -72,4 +74,27 @@ func TestBenchIgnoresTheClusterVariable(t *testing.T) {
 		require.NoError(t, loadFlagValues(command.Flags()))
 		require.Empty(t, command.Flags().Lookup("cluster").Value.String(), path)
 	}
+}
+
+func TestEveryCommandRejectsARepeatedSingleValueFlag(t *testing.T) {
+	var checkCommand func(command *cobra.Command)
+	checkCommand = func(command *cobra.Command) {
+		command.LocalFlags().VisitAll(func(flag *pflag.Flag) {
+			_, isList := flag.Value.(pflag.SliceValue)
+			argument := "--" + flag.Name + "=" + cmp.Or(flag.Value.String(), "2027-01")
+			if isList {
+				argument = "--" + flag.Name + "=1"
+			}
+			require.NoError(t, command.ParseFlags([]string{argument}), command.CommandPath())
+			if err := command.ParseFlags([]string{argument}); isList {
+				require.NoError(t, err, command.CommandPath())
+			} else {
+				require.ErrorContains(t, err, "--"+flag.Name+`" flag: the flag is repeated`, command.CommandPath())
+			}
+		})
+		for _, subcommand := range command.Commands() {
+			checkCommand(subcommand)
+		}
+	}
+	checkCommand(NewRootCommand())
 }

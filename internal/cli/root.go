@@ -76,6 +76,7 @@ The exception is the --cluster of bench, which no variable sets.`,
 		}
 		root.AddCommand(command)
 	}
+	rejectRepeatedFlags(root)
 	return root
 }
 

@@ -127,7 +127,7 @@ func (l layout) buildNode(role pki.Role, index int) clusterfile.Node {
 			argv = append(argv, "--fault", l.options.LearnerFault)
 		}
 	}
-	node.Argv = append(argv, selectExtras(l.options.ExtraArguments, node)...)
+	node.Argv = clusterfile.OverrideFlags(argv, l.options.ExtraArguments[string(role)], l.options.ExtraArguments[name])
 	return node
 }
 

@@ -59,7 +59,7 @@ type Options struct {
 	// off because the files grow with every request; bench sets it (journal/switches.md).
 	ExecutionLogs bool
 	// ExtraArguments and ExtraEnvironment (NAME=VALUE) are keyed by role or by node name. A node's
-	// entries follow its role's, which follow the generated ones, so later flags override earlier.
+	// entries override its role's, which override the generated ones.
 	ExtraArguments, ExtraEnvironment map[string][]string
 	// HandleNodeStart, unless nil, gets each node whose process has just started. It must not call the Cluster.
 	HandleNodeStart func(clusterfile.Node)
