@@ -3,7 +3,9 @@ package main
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"io"
+	"log"
 	"net/http"
 	"os"
 	"os/exec"
@@ -35,7 +37,13 @@ func TestMain(m *testing.M) {
 	if os.Getenv(runMainVariable) != "" {
 		main()
 	}
-	os.Exit(m.Run())
+	// Guards without --watermark-dir write to it.
+	stateDirectory, err := os.MkdirTemp("", "floorguard-state-")
+	if err = errors.Join(err, os.Setenv("XDG_STATE_HOME", stateDirectory)); err != nil {
+		log.Fatal(err)
+	}
+	defer func() { _ = os.RemoveAll(stateDirectory) }()
+	m.Run()
 }
 
 func newCommand(t *testing.T, arguments ...string) *exec.Cmd {

@@ -231,12 +231,12 @@ func TestColdCopiesFromBeforeAMoveRunNoRetryAgain(t *testing.T) {
 	}
 	c.stopGuards(guards)
 	for _, voter := range voters {
-		// dev sets --watermark-dir, which is off by default and would reveal the rollback.
+		// The watermarks would refute the false declaration below.
 		require.NoError(t, os.RemoveAll(filepath.Join(c.directory, voter.Name, "watermark")))
 		require.NoError(t, os.RemoveAll(voter.DataDirectory))
 		require.NoError(t, os.Rename(filepath.Join(copies, voter.Name), voter.DataDirectory))
 	}
-	c.startGuards(voters)
+	c.startGuards(voters, "--moved")
 	for _, node := range others {
 		startProcess(t, node.Argv[1:]...) // Without shard-1, a gateway serves but is not ready.
 	}

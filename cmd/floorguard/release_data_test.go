@@ -287,7 +287,8 @@ func (c *releaseCluster) start() {
 	startNode("worker", "worker", workerArguments...)
 	startNode("learner", "learner", "--listen", learner, "--data-dir", filepath.Join(c.dataDirectory, "learner"))
 	startNode("guard", "guard-1", "--listen", guard, "--admin-listen", admin, "--learners", learner,
-		"--data-dir", filepath.Join(c.dataDirectory, "guard"), "--segment-bytes", "65536", "--request-ids-in-memory", "64")
+		"--data-dir", filepath.Join(c.dataDirectory, "guard"), "--segment-bytes", "65536", "--request-ids-in-memory", "64",
+		"--watermark-dir", filepath.Join(c.directory, "watermarks"), "--moved")
 }
 
 // useReleasedFiles selects the recording's audit archive and cluster file.

@@ -144,12 +144,12 @@ func (c *testCluster) getLastCursor(arguments ...string) string {
 
 // TestRestoreStartsAnEpoch rolls all voters back while the gateways and workers keep running.
 func TestRestoreStartsAnEpoch(t *testing.T) {
-	for _, method := range []string{"restore command", "copies with --restored", "copies without a flag"} {
+	for _, method := range []string{"restore command", "copies with --restored", "copies with --moved"} {
 		t.Run(method, func(t *testing.T) {
 			t.Parallel()
 			// The fourth guard has a non-voting control replica. It keeps running, with the lost history.
-			// Without the flag, it or a watermark would reveal the rollback, and the cluster would stay down.
-			guardCount, isDeclared := 4, method != "copies without a flag"
+			// Without --restored, it or a watermark would reveal the rollback, and the cluster would stay down.
+			guardCount, isDeclared := 4, method != "copies with --moved"
 			if !isDeclared {
 				guardCount = 3
 			}
@@ -200,7 +200,8 @@ func TestRestoreStartsAnEpoch(t *testing.T) {
 					replaceDirectory(t, guard.DataDirectory, filepath.Join(backups, guard.Name))
 				}
 			}
-			c.startGuards(guards, fmt.Sprint("--restored=", method == "copies with --restored"))
+			c.startGuards(guards, fmt.Sprint("--restored=", method == "copies with --restored"),
+				fmt.Sprint("--moved=", !isDeclared))
 			c.recoverToken(guards[0])
 			restore := c.waitUntilServing().Restore
 			require.NotNil(t, restore)

@@ -37,6 +37,7 @@ spec:
             - guard
             - --credentials=/credentials/$(POD_NAME)
             - --data-dir=/volume/data
+            - --watermark-dir=/watermarks
             - --listen=:7000
             - --admin-listen=:7001
             - --peers=guard-0.guard:7000,guard-1.guard:7000,guard-2.guard:7000
@@ -52,6 +53,7 @@ spec:
           volumeMounts:
             - {name: credentials, mountPath: /credentials, readOnly: true}
             - {name: data, mountPath: /volume}
+            - {name: watermarks, mountPath: /watermarks}
       volumes:
         - name: credentials
           secret:
@@ -69,6 +71,9 @@ spec:
   volumeClaimTemplates:
     - metadata: {name: data}
       spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 100Gi}}}
+    # It reveals a rollback of the data volume, so exclude it from snapshots and restores.
+    - metadata: {name: watermarks}
+      spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 1Gi}}}
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget

@@ -20,7 +20,8 @@ func executeCommand(arguments ...string) error {
 
 func TestRenewedCertificateKeepsItsHosts(t *testing.T) {
 	directory, outputDirectory := filepath.Join(t.TempDir(), "cluster"), t.TempDir()
-	require.NoError(t, executeCommand("init", "--dir", directory, "--guard", "g=g.invalid:7000,admin=127.0.0.1:7001"))
+	require.NoError(t, executeCommand("init", "--dir", directory, "--replicas", "1",
+		"--guard", "g=g.invalid:7000,admin=127.0.0.1:7001"))
 	renewal := []string{"cert", "issue", "--cluster", directory, "--role", "guard", "--name", "g"}
 	requireHosts := func(credentialsDirectory string, expected ...string) {
 		hosts, err := pki.ReadHosts(credentialsDirectory)

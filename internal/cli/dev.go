@@ -94,6 +94,7 @@ same ports, keys and history, and each omitted size keeps its previous value.`,
 		"make the learner misbehave: `KIND[=VALUE]`, such as mislabel=0.3 or hang",
 	)
 	flags.BoolVar(&options.ExecutionLogs, "execution-logs", false, "make each worker record its executions")
+	isMoved := flags.Bool("moved", false, "declare that --dir is a copy that was made after the cluster's last run")
 	flags.DurationVar(
 		&options.StartTimeout,
 		"start-timeout",
@@ -107,6 +108,9 @@ same ports, keys and history, and each omitted size keeps its previous value.`,
 		}
 		if _, err := fault.Parse(options.LearnerFault); options.LearnerFault != "" && err != nil {
 			return fmt.Errorf("--learner-fault: %w", err)
+		}
+		if *isMoved {
+			options.ExtraArguments = map[string][]string{string(pki.RoleGuard): {"--moved"}}
 		}
 		ctx, started := command.Context(), time.Now()
 		options.Warnings = command.ErrOrStderr()

@@ -34,7 +34,8 @@ func newGuardCommand() *cobra.Command {
 		&config.WatermarkDirectory,
 		"watermark-dir",
 		"",
-		"`directory` on another disk whose files reveal a rollback of --data-dir",
+		"`directory` on another disk whose files reveal a rollback of --data-dir "+
+			"(default: in $XDG_STATE_HOME or ~/.local/state)",
 	)
 	flags.BoolVar(
 		&config.Restored,
@@ -42,6 +43,7 @@ func newGuardCommand() *cobra.Command {
 		false,
 		"declare that --data-dir is an old copy; the replicas catch up before they vote",
 	)
+	flags.BoolVar(&config.Moved, "moved", false, "declare that --data-dir was copied after this guard's last run")
 	flags.StringVar(&config.ListenAddress, "listen", "", "`address` for guards, gateways and workers (required)")
 	flags.StringVar(&adminAddress, "admin-listen", "", "`address` of the admin API (required)")
 	flags.StringSliceVar(

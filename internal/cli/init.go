@@ -53,7 +53,8 @@ starts on an empty directory and catches up from its peers.`,
 		"a first guard, as `"+guardSyntax+"`; the admin port defaults to PORT+1 (repeatable, required)",
 	)
 	flags.IntVar(&spec.Shards, "shards", 1, "number of shards")
-	flags.IntVar(&spec.Replicas, "replicas", 0, "voters in each group (default 3, or 5 with exactly 5 guards)")
+	flags.IntVar(&spec.Replicas, "replicas", 0,
+		"voters in each group (default 3, or 5 with exactly 5 guards); required with fewer than 3 guards")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *directory == "" || len(*guards) == 0 {
 			return errors.New("--dir and --guard are required (see 'floorguard init --help')")
@@ -65,6 +66,10 @@ starts on an empty directory and catches up from its peers.`,
 			}
 			spec.Guards = append(spec.Guards, member)
 		}
+		if count := len(spec.Guards); count < 3 && spec.Replicas == 0 && slices.ContainsFunc(spec.Guards, isOffLoopback) {
+			return fmt.Errorf("a cluster of %d guards stops or loses its data when one disk fails: "+
+				"give at least 3, or accept that with --replicas %[1]d", count)
+		}
 		if err := createClusterDirectory(*directory, spec); err != nil {
 			return err
 		}
@@ -72,6 +77,12 @@ starts on an empty directory and catches up from its peers.`,
 		return nil
 	}
 	return command
+}
+
+// isOffLoopback reports whether other machines can reach member. A cluster on loopback has one machine at any size.
+func isOffLoopback(member admin.Member) bool {
+	host, _, _ := net.SplitHostPort(member.Address) // parseGuard has checked it.
+	return host != "localhost" && !net.ParseIP(host).IsLoopback()
 }
 
 // parseGuard parses guardSyntax.
@@ -137,6 +148,8 @@ func printInitSummary(output io.Writer, directory string, spec provision.Spec) {
 	fmt.Fprintf(
 		output,
 		"Created the cluster. Keep %s (the admin token) and %s (the CA key) private.\n\n"+
+			"Each guard keeps watermarks in ~/.local/state, which reveal a rollback of its --data-dir. If that is on\n"+
+			"the same disk, or does not outlast a restart, add --watermark-dir.\n\n"+
 			"Start the nodes, each with its own directory:\n\n",
 		formatPath(clusterfile.FileName),
 		formatPath(provision.AuthorityDirectoryName),

@@ -214,8 +214,7 @@ func (s imageSet) write(ctx context.Context, target string, identity *identity) 
 		}
 		groups = append(groups, CopiedGroup{name, s[group].endTime})
 	}
-	// The source's version stays, so that the release that wrote the source can open the copy.
-	return groups, identity.saveAsVersion(target, identity.FormatVersion)
+	return groups, identity.save(target)
 }
 
 func (i *groupImage) write(ctx context.Context, options wal.Options) error {

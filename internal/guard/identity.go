@@ -27,10 +27,8 @@ import (
 
 const (
 	identityFileName = "identity.json"
-	// Version 1 has no cluster ID and no genesis hash.
-	identityVersion = 2
-	// amendedIdentityVersion is that of a file with an amendment.
-	amendedIdentityVersion = 3
+	// Version 2 adds the cluster ID and the genesis hash, and 3 the amendment.
+	identityVersion = 3
 	// requestIDSuffix follows a shard's name in the directory of its request ID archive.
 	requestIDSuffix = "-ids"
 	fetchTimeout    = time.Second
@@ -51,14 +49,7 @@ type identity struct {
 }
 
 func (i *identity) save(dataDirectory string) error {
-	return i.saveAsVersion(dataDirectory, identityVersion)
-}
-
-// saveAsVersion writes the file with version, unless it has an amendment.
-func (i *identity) saveAsVersion(dataDirectory string, version int) error {
-	if i.FormatVersion = min(version, identityVersion); i.Amendment != nil {
-		i.FormatVersion = amendedIdentityVersion
-	}
+	i.FormatVersion = identityVersion
 	data, err := json.MarshalIndent(i, "", "  ")
 	if err == nil {
 		err = os.MkdirAll(dataDirectory, 0o700)
@@ -149,9 +140,9 @@ func readIdentity(dataDirectory string) (*identity, error) {
 	if !isValid {
 		return nil, nil
 	}
-	if stored.FormatVersion < 1 || stored.FormatVersion > amendedIdentityVersion {
+	if stored.FormatVersion < 1 || stored.FormatVersion > identityVersion {
 		return nil, fmt.Errorf("%s has format version %d, expected 1 to %d",
-			path, stored.FormatVersion, amendedIdentityVersion)
+			path, stored.FormatVersion, identityVersion)
 	}
 	return stored, nil
 }

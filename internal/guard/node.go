@@ -31,12 +31,14 @@ const handoverTimeout = 2 * time.Second
 type Config struct {
 	Name          string
 	DataDirectory string
-	// WatermarkDirectory, if set, is on another disk and reveals a rollback of DataDirectory without
-	// a peer. It has no default because it needs that disk; set it if there is one (journal/switches.md).
+	// WatermarkDirectory reveals a rollback of DataDirectory without a peer. The default is in the user's state directory.
 	WatermarkDirectory string
 	// Restored declares that DataDirectory may be an old copy, so the replicas catch up before they vote.
 	// It is off because it makes every restart a recovery; set it once after a restore (journal/switches.md).
-	Restored      bool
+	Restored bool
+	// Moved declares that DataDirectory, if it is a copy, was made after the guard's last run. It is off because
+	// an old copy would revive revoked keys; set it once after a move of all guards (journal/copies-and-watermarks.md).
+	Moved         bool
 	ListenAddress string
 	// Peers are guard addresses to ask for the member list when the disk has none.
 	Peers         []string
@@ -99,6 +101,9 @@ type Node struct {
 func Run(ctx context.Context, config Config, serve func(context.Context, *Node) error) error {
 	identity, err := loadIdentity(ctx, &config)
 	if err != nil {
+		return err
+	}
+	if config.WatermarkDirectory, err = prepareWatermarkDirectory(&config, identity.Genesis); err != nil {
 		return err
 	}
 	err = runNode(ctx, config, identity, serve)
@@ -243,6 +248,7 @@ func (n *Node) openGroup(number uint32, machine replication.StateMachine, into *
 		Network:      groupNetwork{n.peers, number, creationEpoch},
 		Peers:        func() []protocol.MemberID { return n.listReplicas(number) },
 		Restored:     n.config.Restored && !n.currentGroups[number],
+		Moved:        n.config.Moved,
 		Logger:       n.config.Logger.With("group", name),
 		Faults:       &n.faults,
 		OnLeaderChange: func(leader protocol.MemberID, term uint64) {
@@ -255,9 +261,7 @@ func (n *Node) openGroup(number uint32, machine replication.StateMachine, into *
 	}
 	config.Tuning = routing.GetTuning(number, n.config.SegmentBytes)
 	config.SnapshotBytes = 2 * n.config.SegmentBytes
-	if n.config.WatermarkDirectory != "" {
-		config.WatermarkFile = filepath.Join(n.config.WatermarkDirectory, name+".watermark")
-	}
+	config.WatermarkFile = filepath.Join(n.config.WatermarkDirectory, name+".watermark")
 	group, err := replication.Open(config)
 	if err != nil {
 		return fmt.Errorf("opening the replica of %s: %w", name, err)

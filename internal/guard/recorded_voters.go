@@ -102,7 +102,7 @@ func (n *Node) listRecordedVoters(group uint32) (ids []protocol.MemberID, isKnow
 func (s *peerSet) introduceSelf(to *peer) {
 	ctx, cancel := context.WithTimeout(s.node.ctx, controlCallTimeout)
 	defer cancel()
-	// After a failure the link fails too, and is dialed again. A guard of an earlier release ignores the label.
+	// After a failure the link fails too, and is dialed again.
 	_ = s.node.endpoint.Call(ctx, to.member.Address, pki.RoleGuard, transport.LabelIntroduction,
 		&introduction{Address: s.records.getAddress(s.node.self)})
 }

@@ -2,10 +2,7 @@ package worker
 
 import (
 	"os"
-	"os/exec"
 	"path/filepath"
-	"regexp"
-	"strings"
 	"testing"
 	"time"
 
@@ -101,47 +98,4 @@ func TestFetchedLegacyResultIsCachedOnlyForItsWindow(t *testing.T) {
 	a.host.HandleAcks(0, core.NewSession(nil), &protocol.Acks{Acks: acks})
 	require.Empty(t, readOutput(a, protocol.Read{Ticket: 1, Window: savedWindow + 1}))
 	require.Equal(t, "old", readOutput(a, protocol.Read{Ticket: 1, Window: savedWindow}))
-}
-
-// runDowngradeStep runs the commands of docs/operations.md in directory, for the cluster ID "cluster".
-func runDowngradeStep(t *testing.T, directory string, targets ...string) error {
-	manual, err := os.ReadFile("../../docs/operations.md")
-	require.NoError(t, err)
-	script := regexp.MustCompile("saved=legacy-results[^`]*").Find(manual)
-	require.NotEmpty(t, script)
-	command := exec.CommandContext(t.Context(), "sh", "-c", string(script))
-	command.Dir = directory
-	command.Env = append(os.Environ(), "CLUSTER_ID=cluster", "TARGETS="+strings.Join(targets, " "))
-	return command.Run()
-}
-
-func TestDocumentedDowngradeRestoresTheLegacyResultFile(t *testing.T) {
-	path := writeLegacyResultFile(t, newSavedResult("old"))
-	for range 2 { // The second upgrade must not find the markers of the first.
-		for _, name := range []string{"other", "owner"} {
-			a := loadAgent(t, filepath.Dir(path), "cluster", name)
-			a.takeover.releaseLock()
-			require.True(t, a.host.HasUnfetchedResult(), name)
-		}
-		require.NoError(t, runDowngradeStep(t, filepath.Dir(path), "."))
-		require.FileExists(t, path)
-	}
-}
-
-func TestDocumentedDowngradeIgnoresTheResultsOfAnotherCluster(t *testing.T) {
-	path := writeLegacyResultFile(t, newSavedResult("old"))
-	other := loadAgent(t, filepath.Dir(path), "other", "w")
-	require.Error(t, runDowngradeStep(t, filepath.Dir(path), "."))
-	require.NoFileExists(t, path)
-	require.FileExists(t, other.files.getMovedLegacyPath())
-}
-
-func TestDocumentedDowngradeCopiesTheResultsForEachWorker(t *testing.T) {
-	directory, first, second := filepath.Dir(writeLegacyResultFile(t, newSavedResult("old"))), t.TempDir(), t.TempDir()
-	loadAgent(t, directory, "cluster", "w")
-	require.Error(t, runDowngradeStep(t, directory))
-	require.Error(t, runDowngradeStep(t, directory, "missing", first))
-	require.NoError(t, runDowngradeStep(t, directory, first, second))
-	require.FileExists(t, filepath.Join(first, resultFileName))
-	require.FileExists(t, filepath.Join(second, resultFileName))
 }

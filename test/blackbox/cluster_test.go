@@ -138,7 +138,7 @@ func (c *localCluster) addGuard(name, address, adminAddress string) {
 		name,
 		name,
 		fmt.Sprintf(
-			"guard --data-dir %s --listen %s --admin-listen %s %s",
+			"guard --data-dir %s --watermark-dir %[1]s-watermarks --listen %s --admin-listen %s %s",
 			c.getDataDirectory(name),
 			address,
 			adminAddress,

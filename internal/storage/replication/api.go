@@ -87,6 +87,8 @@ type Config struct {
 	WatermarkFile string
 	// Restored declares that Directory may be an old copy.
 	Restored bool
+	// Moved declares that Directory, if it is a copy, has all writes of the original.
+	Moved bool
 	// OnLeaderChange is called on a goroutine of its own with the current leader, or zero.
 	// Changes in quick succession may be reported as one. Optional.
 	OnLeaderChange func(leader MemberID, term uint64)

@@ -106,6 +106,7 @@ func Open(config Config) (*Group, error) {
 		Member:        config.Self,
 		WatermarkFile: config.WatermarkFile,
 		Restored:      config.Restored,
+		Moved:         config.Moved,
 		MaxHotBytes:   config.SegmentBytes,
 		FileSystem:    config.FileSystem,
 		Faults:        config.Faults,
@@ -161,12 +162,8 @@ func (g *Group) startNode(contents wal.Contents) error {
 // checkRecoverable fails if the replica waits for other voters, and no record names one.
 func (g *Group) checkRecoverable() error {
 	if status := g.node.GetStatus(); g.node.IsUnrecoverable() {
-		return fmt.Errorf(
-			"log in %s is %s and the group has no other voter to recover from; declare it restored to continue from index %d",
-			g.config.Directory,
-			status.Recovery,
-			status.Commit,
-		)
+		return fmt.Errorf("log in %s is %s and the group has no other voter to recover from; it ends at index %d: %s",
+			g.config.Directory, status.Recovery, status.Commit, core.DescribeRemedy(status.Recovery))
 	}
 	return nil
 }

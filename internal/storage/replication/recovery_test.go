@@ -235,16 +235,21 @@ func TestWipedMajorityResumesOnlyWhenAllAreDeclaredRestored(t *testing.T) {
 	c.waitForHistory(c.listRunning()[0])
 }
 
-func TestCopiedGroupResumes(t *testing.T) {
+func TestCopiedGroupResumesOnlyWhenAllAreDeclaredMoved(t *testing.T) {
 	c := startCluster(t, threeVoters, []uint64{4}, nil)
 	c.commitValues(3)
 	c.stopReplicas(c.listRunning()...)
 	original := c.root
 	c.root = filepath.Join(original, "..", "copy")
 	require.NoError(t, os.CopyFS(c.root, os.DirFS(original)))
-	for id := range uint64(4) {
-		c.startReplica(id + 1)
-	}
+	declareMoved := func(config *replication.Config) { config.Moved = true }
+	c.startReplica(1, declareMoved)
+	c.startReplica(2, declareMoved)
+	undeclared := c.startReplica(3)
+	c.startReplica(4)
+	c.requireNoLeader()
+	c.stopReplicas(undeclared)
+	c.startReplica(3, declareMoved)
 	c.commitValues(3)
 	c.waitForConvergence()
 }

@@ -6,13 +6,11 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/storage/replication"
 	"github.com/floorguard/floorguard/internal/storage/wal"
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 func disableSnapshots(config *replication.Config, _ *listMachine) {
@@ -159,47 +157,41 @@ func (m *bulkLostMachine) Restore(reader io.Reader) error {
 	return m.StateMachine.Restore(reader)
 }
 
-// Members 1 and 2 commit values that 3 lacks. Member 2 then returns to its earlier disk, with the same inodes and
-// no watermark, while 1 is down.
+// Members 1 and 2 commit values that 3 lacks. Member 2 then returns to its earlier disk, with the same inodes,
+// while 1 is down. Like every guard, it has a watermark.
 func TestUndeclaredRollbackLosesNoCommittedEntry(t *testing.T) {
-	const reason = "a leader lacks committed entries"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		c := startCluster(t, threeVoters, nil, nil)
-		c.commitValues(3)
-		c.waitForConvergence()
-		c.stopReplicas(c.listRunning()...)
-		restoreHotFiles := c.saveHotFiles(2)
-		c.startReplica(1)
-		c.startReplica(2)
-		c.commitValues(3)
-		c.stopReplicas(c.listRunning()...)
-		restoreHotFiles()
-
-		c.startReplica(2)
-		c.startReplica(3)
-		c.commitValues(1)
-		require.Equal(t, c.expected, c.waitForLeader().machine.getValues(), reason)
+	c := startCluster(t, threeVoters, nil, func(config *replication.Config, _ *listMachine) {
+		config.WatermarkFile = config.Directory + ".watermark"
 	})
+	c.commitValues(3)
+	c.waitForConvergence()
+	c.stopReplicas(c.listRunning()...)
+	restoreHotFiles := c.saveHotFiles(2)
+	c.startReplica(1)
+	c.startReplica(2)
+	c.commitValues(3)
+	c.stopReplicas(c.listRunning()...)
+	restoreHotFiles()
+
+	c.startReplica(2)
+	c.startReplica(3)
+	c.requireNoLeader()
+	c.startReplica(1)
+	c.commitValues(1)
+	require.Equal(t, c.expected, c.waitForLeader().machine.getValues())
 }
 
+// The emptied voter may have been the only other holder of entries that a third one committed before its removal.
 func TestGroupOfTwoKeepsItsEntriesAfterALostDisk(t *testing.T) {
 	c := startGroupOfTwoAndLoseADisk(t)
+	c.startReplica(1)
+	c.startReplica(2)
+	c.requireNoLeader()
+	c.stopReplicas(c.listRunning()...)
 	c.startReplica(1, declareRestored)
 	c.startReplica(2, declareRestored)
 	c.commitValues(2)
 	c.waitForConvergence()
-}
-
-func TestGroupOfTwoRecoversFromALostDiskByItself(t *testing.T) {
-	const reason = "the group elected no leader"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		c := startGroupOfTwoAndLoseADisk(t)
-		c.startReplica(1)
-		intact := c.startReplica(2)
-		require.Eventually(t, func() bool { return intact.machine.getEpoch() != 0 }, 3*time.Second, time.Millisecond, reason)
-		c.commitValues(2)
-		c.waitForConvergence()
-	})
 }
 
 // startGroupOfTwoAndLoseADisk returns a stopped cluster in which the directory of member 1 is deleted.

@@ -70,7 +70,8 @@ func (i *Image) capture(captureBulk func() error, mustBeComplete bool) error {
 		return replay.damage
 	}
 	cause := replay.state.Recovery
-	isComplete := replay.frameNumber > 0 && (cause == CauseNone || cause == CauseMoved || cause == CauseRestored)
+	isComplete := replay.frameNumber > 0 &&
+		slices.Contains([]RecoveryCause{CauseNone, CauseMoved, CauseCopied, CauseRestored}, cause)
 	if mustBeComplete && !isComplete {
 		return fmt.Errorf("the replica in %s is empty or still catching up", i.source.path)
 	}

@@ -14,24 +14,26 @@ type RecoveryCause uint8
 // The recovery causes.
 const (
 	CauseNone       RecoveryCause = 0
-	CauseMoved      RecoveryCause = 1 // the directory is a copy, with no evidence of lost writes
+	CauseMoved      RecoveryCause = 1 // the directory is a copy that the watermark or the operator shows to be current
 	CauseRestored   RecoveryCause = 2 // the operator declared a restore
 	CauseEmpty      RecoveryCause = 3 // the directory had no log
 	CauseDamaged    RecoveryCause = 4 // durable data failed a check
 	CauseRolledBack RecoveryCause = 5 // a peer or the watermark recorded a later write
+	CauseCopied     RecoveryCause = 6 // the directory is a copy of unknown age
 )
 
 // String returns the name of the cause.
 func (c RecoveryCause) String() string {
 	return [...]string{
-		"none", "moved", "restored", "empty", "damaged", "rolled back", "unknown",
-	}[min(c, CauseRolledBack+1)]
+		"none", "moved", "restored", "empty", "damaged", "rolled back", "copied", "unknown",
+	}[min(c, CauseCopied+1)]
 }
 
 // Combine returns the cause of a replica that has both c and other. CauseRestored prevails,
-// because with it the operator accepts lost writes, and CauseMoved yields to any evidence.
+// because with it the operator accepts lost writes. CauseMoved yields to any cause, and CauseCopied to evidence of loss.
 func (c RecoveryCause) Combine(other RecoveryCause) RecoveryCause {
-	if other == CauseRestored || (c <= CauseMoved && other != CauseNone) {
+	if other == CauseRestored || c == CauseNone || c == CauseMoved && other != CauseNone ||
+		c == CauseCopied && other > CauseMoved {
 		return other
 	}
 	return c

@@ -31,6 +31,7 @@ type Options struct {
 
 	WatermarkFile string // optional path outside Directory
 	Restored      bool   // the operator declares that Directory may be an old copy
+	Moved         bool   // the operator declares that Directory, if it is a copy, has all writes of the original
 	MaxHotBytes   int64  // size limit of preallocated files; default 32 MiB
 	FileSystem    vfs.FS // default: the operating system's
 	Faults        *Faults
@@ -65,6 +66,7 @@ type Store struct {
 
 	watermarkMutex    sync.Mutex // protects watermarkSequence and its file
 	watermarkSequence uint64
+	watermarkInode    string
 }
 
 // generateRandomID returns a random number other than zero.
@@ -139,7 +141,7 @@ func Open(ctx context.Context, options Options) (*Store, Contents, error) {
 }
 
 func (s *Store) loadContents(ctx context.Context) (Contents, error) {
-	moved, err := s.loadIdentity()
+	isCopy, err := s.loadIdentity()
 	if err != nil {
 		return Contents{}, err
 	}
@@ -154,7 +156,7 @@ func (s *Store) loadContents(ctx context.Context) (Contents, error) {
 	if err != nil {
 		return Contents{}, err
 	}
-	watermarkSequence, err := s.readWatermark()
+	evidence, err := s.readWatermark()
 	if err != nil {
 		return Contents{}, err
 	}
@@ -172,15 +174,19 @@ func (s *Store) loadContents(ctx context.Context) (Contents, error) {
 		state.Recovery = state.Recovery.Combine(CauseDamaged)
 	case replay.frameNumber == 0:
 		state.Recovery = CauseEmpty
-	case state.Sequence < watermarkSequence:
+	case state.Sequence < evidence.sequence || evidence.isReplaced:
 		state.Recovery = state.Recovery.Combine(CauseRolledBack)
-	case moved:
+	case isCopy && evidence.isOriginal:
 		state.Recovery = state.Recovery.Combine(CauseMoved)
+	case isCopy:
+		state.Recovery = state.Recovery.Combine(CauseCopied)
 	}
 	if s.options.Restored {
 		state.Recovery = CauseRestored
+	} else if s.options.Moved && state.Recovery == CauseCopied {
+		state.Recovery = CauseMoved
 	}
-	state.Sequence = max(state.Sequence, watermarkSequence)
+	state.Sequence = max(state.Sequence, evidence.sequence)
 
 	batch := Batch{State: *state}
 	if damage != nil || replay.frameNumber == 0 {
@@ -196,6 +202,9 @@ func (s *Store) loadContents(ctx context.Context) (Contents, error) {
 		return Contents{}, err
 	}
 	// Only now that the recovery cause is durable may its evidence be overwritten.
+	if err := s.removeUnusableWatermark(evidence); err != nil {
+		return Contents{}, err
+	}
 	return contents, errors.Join(s.saveIdentity(ctx), s.saveMinimumLog(ctx, state.MinimumLog),
 		s.loadHead(ctx, snapshot.Checkpoint))
 }

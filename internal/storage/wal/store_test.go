@@ -195,6 +195,41 @@ func TestEveryBitFlipBeforeTheLastFrameIsDamage(t *testing.T) {
 	}
 }
 
+func replaceWithCopy(path string) error {
+	return errors.Join(os.CopyFS(path+".copy", os.DirFS(path)), os.RemoveAll(path), os.Rename(path+".copy", path))
+}
+
+// runStore opens the directory, updates its watermark, and returns its recovery cause.
+func runStore(t *testing.T, options Options) RecoveryCause {
+	store, contents, err := Open(t.Context(), options)
+	require.NoError(t, err)
+	require.NoError(t, store.Append(t.Context(), Batch{State: State{Sequence: 100, Recovery: contents.State.Recovery}}))
+	require.NoError(t, errors.Join(store.UpdateWatermark(t.Context()), store.Close()))
+	return contents.State.Recovery
+}
+
+func TestOnlyTheOperatorDeclaresACopyOfUnknownAgeCurrent(t *testing.T) {
+	options := buildOptions(nil, filepath.Join(t.TempDir(), "shard"))
+	require.NoError(t, createStore(t, options, 3).Close())
+	options.WatermarkFile = options.Directory + ".watermark"
+	for range 2 { // The second copy has a watermark, which says nothing of the first.
+		require.NoError(t, replaceWithCopy(options.Directory))
+		require.Equal(t, CauseCopied, runStore(t, options))
+	}
+	options.Moved = true
+	require.Equal(t, CauseMoved, runStore(t, options))
+}
+
+func TestDirectoryThatWasReplacedMeanwhileIsRolledBack(t *testing.T) {
+	options := buildOptions(nil, filepath.Join(t.TempDir(), "shard"))
+	options.WatermarkFile, options.Moved = options.Directory+".watermark", true
+	require.NoError(t, createStore(t, options, 3).Close())
+	replacement := options
+	replacement.Directory = t.TempDir()
+	require.Equal(t, CauseEmpty, runStore(t, replacement))
+	require.Equal(t, CauseRolledBack, runStore(t, options))
+}
+
 func TestOpenDetectsLostData(t *testing.T) {
 	getHotPath := func(path string, number uint64) string { return filepath.Join(path, formatHotName(number)) }
 	for name, test := range map[string]struct {
@@ -203,7 +238,7 @@ func TestOpenDetectsLostData(t *testing.T) {
 	}{
 		"nothing":             {func(string, *hotWriter) error { return nil }, CauseNone},
 		"directory removed":   {func(path string, _ *hotWriter) error { return os.RemoveAll(path) }, CauseEmpty},
-		"identity removed":    {func(path string, _ *hotWriter) error { return os.Remove(filepath.Join(path, identityName)) }, CauseMoved},
+		"identity removed":    {func(path string, _ *hotWriter) error { return os.Remove(filepath.Join(path, identityName)) }, CauseCopied},
 		"first file removed":  {func(path string, _ *hotWriter) error { return os.Remove(getHotPath(path, 1)) }, CauseDamaged},
 		"middle file removed": {func(path string, _ *hotWriter) error { return os.Remove(getHotPath(path, 2)) }, CauseDamaged},
 		"active file removed": {func(path string, active *hotWriter) error { return os.Remove(getHotPath(path, active.Number)) }, CauseDamaged},
@@ -214,9 +249,14 @@ func TestOpenDetectsLostData(t *testing.T) {
 			name := getHotPath(path, active.Number)
 			return errors.Join(os.Truncate(name, active.offset-1), os.Truncate(name, active.Size))
 		}, CauseRolledBack},
-		"directory copied": {func(path string, _ *hotWriter) error {
-			return errors.Join(os.CopyFS(path+".copy", os.DirFS(path)), os.RemoveAll(path), os.Rename(path+".copy", path))
-		}, CauseMoved},
+		"directory copied": {func(path string, _ *hotWriter) error { return replaceWithCopy(path) }, CauseMoved},
+		"directory and watermark copied": {func(path string, _ *hotWriter) error {
+			return replaceWithCopy(filepath.Dir(path))
+		}, CauseCopied},
+		"directory copied to a machine without its watermark": {func(path string, _ *hotWriter) error {
+			return errors.Join(replaceWithCopy(path), os.Remove(path+".watermark"))
+		}, CauseCopied},
+		"watermark removed": {func(path string, _ *hotWriter) error { return os.Remove(path + ".watermark") }, CauseNone},
 	} {
 		t.Run(name, func(t *testing.T) {
 			options := buildOptions(nil, filepath.Join(t.TempDir(), "shard"))

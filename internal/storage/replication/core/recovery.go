@@ -83,7 +83,8 @@ func (r *recoverer) beginRecovery(cause wal.RecoveryCause, seenSequence uint64) 
 	r.recovery.baseSequence = max(r.disk.sequence, seenSequence) + recoverySequenceGap
 	r.disk.sequence = r.recovery.baseSequence
 	r.writer.discardDeferred()
-	r.config.Logger.Warn("replica neither votes nor answers until it has caught up", "cause", r.recovery.cause.String())
+	r.config.Logger.Warn("replica neither votes nor answers until it has caught up", "cause", r.recovery.cause.String(),
+		"if_a_majority_waits", DescribeRemedy(r.recovery.cause))
 	r.driver.restartRaft()
 	r.writer.writeBatch(wal.Batch{})
 }

@@ -26,7 +26,16 @@ func IsResumable(cause wal.RecoveryCause) bool {
 	return cause == wal.CauseMoved || cause == wal.CauseRestored
 }
 
-// resumeRestoredGroup restarts a group whose voters were all moved without evidence of loss, or
+// DescribeRemedy tells the operator how to resume a group that has too few voters left to admit one with cause.
+func DescribeRemedy(cause wal.RecoveryCause) string {
+	const restore = "start every voter once with --restored, which accepts the loss of later writes"
+	if cause == wal.CauseCopied {
+		return "if the copies were made after the guards' last run, start every voter once with --moved; otherwise " + restore
+	}
+	return restore
+}
+
+// resumeRestoredGroup restarts a group whose voters were all moved with all their writes, or
 // declared restored. No replica can then know more than the one with the best log, which tells
 // the others to vote again, but for no shorter log.
 func (r *resumer) resumeRestoredGroup() {
