@@ -22,7 +22,6 @@ import (
 
 	"github.com/floorguard/floorguard/internal/guard/admin"
 	"github.com/floorguard/floorguard/internal/net/pki"
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 func (c *testCluster) newAdminTransport() *http.Transport {
@@ -94,23 +93,17 @@ func TestAdminChangeNeverFollowsALaterOne(t *testing.T) {
 	assert.NoError(t, err, "the repeated attempt deleted the tenant")
 }
 
-func TestConcurrentAdminChangesSucceedWithAndWithoutFencingTokens(t *testing.T) {
+func TestConcurrentAdminChangesSucceed(t *testing.T) {
 	c := startDev(t, t.TempDir(), "--gateways", "1", "--workers", "1")
-	client, err := admin.NewClientFromFile(c.file)
-	require.NoError(t, err)
-	defer client.Close()
-	plainClient, guards := &http.Client{Transport: c.newAdminTransport()}, c.file.ListNodes(pki.RoleGuard)
+	guards := c.file.ListNodes(pki.RoleGuard)
 	var changes sync.WaitGroup
 	for index := range 16 {
+		name := fmt.Sprint("tenant-", index)
+		path := writeFile(t, fmt.Sprintf("tenants: [{name: %s}]", name))
 		changes.Go(func() {
-			name, statusCode := fmt.Sprint("tenant-", index), 0
-			assert.EventuallyWithT(t, func(collect *assert.CollectT) {
-				statusCode, _ = sendRequest(collect, plainClient, http.MethodPost, guards[index%3].AdminURL+"/v1/apply",
-					c.file.AdminToken, fmt.Sprintf(`{"tenants": [{"name": %q}]}`, name))
-				require.NotEqual(collect, http.StatusServiceUnavailable, statusCode)
-			}, waitTimeout, pollInterval)
-			assert.Equal(t, http.StatusOK, statusCode)
-			_, err := client.CreateKeys(t.Context(), admin.APIKeys, admin.KeySpec{Tenant: name})
+			_, err := c.runCommand("apply", "-f", path, "--admin-urls", guards[index%3].AdminURL)
+			assert.NoError(t, err)
+			_, err = c.runCommand("key", "create", name)
 			assert.NoError(t, err)
 		})
 	}
@@ -186,20 +179,17 @@ func TestBegunMembershipChangeYieldsOnlyToALaterOneOfItsGuard(t *testing.T) {
 
 // A proxy holds the request of a client that has given up, and delivers it on a connection that stays open.
 func TestLateChangeWithoutFencingTokenNeverFollowsALaterOne(t *testing.T) {
-	const reason = "the late request deleted the tenant"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		c := startDev(t, t.TempDir(), "--gateways", "1", "--workers", "1")
-		deliveries := make(chan func() int, 1)
-		proxyURL := c.startApplyInterceptor(func(deliver func() int) { deliveries <- deliver })
-		statusCode, _ := sendRequest(t, &http.Client{Transport: c.newAdminTransport()}, http.MethodPost,
-			proxyURL+"/v1/apply", c.file.AdminToken, `{"tenants": [{"name": "acme"}], "prune": true}`)
-		require.Equal(t, http.StatusServiceUnavailable, statusCode)
-		c.requireSuccess("apply", "-f", writeFile(t, "tenants: [{name: acme}, {name: later}]"))
-		deliver := <-deliveries
-		require.Eventually(t, func() bool { return deliver() != http.StatusServiceUnavailable }, waitTimeout, pollInterval)
-		_, err := c.runCommand("key", "create", "later")
-		require.NoError(t, err, reason)
-	})
+	c := startDev(t, t.TempDir(), "--gateways", "1", "--workers", "1")
+	deliveries := make(chan func() int, 1)
+	proxyURL := c.startApplyInterceptor(func(deliver func() int) { deliveries <- deliver })
+	statusCode, _ := sendRequest(t, &http.Client{Transport: c.newAdminTransport()}, http.MethodPost,
+		proxyURL+"/v1/apply", c.file.AdminToken, `{"tenants": [{"name": "acme"}], "prune": true}`)
+	require.Equal(t, http.StatusServiceUnavailable, statusCode)
+	c.requireSuccess("apply", "-f", writeFile(t, "tenants: [{name: acme}, {name: later}]"))
+	deliver := <-deliveries
+	require.Eventually(t, func() bool { return deliver() == http.StatusPreconditionRequired }, waitTimeout, pollInterval)
+	_, err := c.runCommand("key", "create", "later")
+	require.NoError(t, err, "the late request deleted the tenant")
 }
 
 // runWithLostResponse runs the command first, whose request of path takes effect and is retried only after second.

@@ -3,19 +3,23 @@ package main
 import (
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/floorguard/floorguard/internal/cli/clusterfile"
 	"github.com/floorguard/floorguard/internal/guard/admin"
 	"github.com/floorguard/floorguard/internal/net/pki"
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
-// readFromIsolatedGuard returns the status of a GET of path from a guard that has missed its token's revocation.
-func readFromIsolatedGuard(t *testing.T, path string) int {
-	c := startDev(t, t.TempDir(), "--guards", "3", "--gateways", "1", "--workers", "1")
+// startIsolatedGuard returns the only running guard of a cluster, and a token whose revocation it has missed.
+func startIsolatedGuard(t *testing.T) (c *testCluster, guard clusterfile.Node, revokedToken string) {
+	c = startDev(t, t.TempDir(), "--guards", "3", "--gateways", "1", "--workers", "1")
 	guards, token := c.file.ListNodes(pki.RoleGuard), c.createKey("token", "create")
 	c.waitForDisk(guards[0].DataDirectory, 0)
 	c.stopGuards(guards[:1])
@@ -25,22 +29,53 @@ func readFromIsolatedGuard(t *testing.T, path string) int {
 	c.startGuards(guards[:1])
 	c.waitForStatus(func(status admin.Status) bool { return status.Stale && time.Since(revokedAt) > time.Second })
 
-	tlsConfig, err := pki.LoadAnonymousClientConfig(c.file.CAFile, pki.RoleGuard)
-	require.NoError(t, err)
-	client := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig}}
-	status, _ := sendRequest(t, client, http.MethodGet, guards[0].AdminURL+path, token.Secret, "")
-	return status
+	return c, guards[0], token.Secret
 }
 
 func TestIsolatedGuardRefusesItsLogToARevokedToken(t *testing.T) {
 	t.Parallel()
-	require.Equal(t, http.StatusServiceUnavailable, readFromIsolatedGuard(t, "/v1/audit/groups/0/verify"))
+	c, guard, token := startIsolatedGuard(t)
+	for _, client := range []*http.Client{{Transport: c.newAdminTransport()}, c.newCertificateClient("operator")} {
+		status, _ := sendRequest(t, client, http.MethodGet, guard.AdminURL+"/v1/audit/groups/0/verify", token, "")
+		require.Equal(t, http.StatusServiceUnavailable, status)
+	}
 }
 
 func TestIsolatedGuardRefusesItsStatusToARevokedToken(t *testing.T) {
 	t.Parallel()
-	const reason = "the revoked token has read the status"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		require.NotEqual(t, http.StatusOK, readFromIsolatedGuard(t, "/v1/status"), reason)
-	})
+	c, guard, token := startIsolatedGuard(t)
+	var requests sync.WaitGroup
+	for _, client := range []*http.Client{{Transport: c.newAdminTransport()}, c.newCertificateClient("worker-1")} {
+		for _, path := range []string{"/v1/status", "/v1/node", "/v1/activity?windows=1", "/v1/keys"} {
+			requests.Go(func() {
+				status, body := sendRequest(t, client, http.MethodGet, guard.AdminURL+path, token, "")
+				assert.Equal(t, http.StatusServiceUnavailable, status, path)
+				assert.Contains(t, body, "--role operator", path)
+			})
+		}
+	}
+	requests.Wait()
+}
+
+// newCertificateClient returns a client of the admin API that presents the certificate called name.
+func (c *testCluster) newCertificateClient(name string) *http.Client {
+	credentials, err := pki.Load(filepath.Join(c.directory, name, "credentials"))
+	require.NoError(c, err)
+	return &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.GetClientConfig(pki.RoleGuard)}}
+}
+
+func TestStatusWithoutAMajorityNeedsAnOperatorCertificateOfTheCluster(t *testing.T) {
+	t.Parallel()
+	c, _, _ := startIsolatedGuard(t)
+	require.NoError(t, os.RemoveAll(filepath.Join(c.directory, "operator")))
+	c.requireFailure("--role operator", "status")
+
+	foreignDirectory := t.TempDir()
+	authority, err := pki.NewAuthority("foreign")
+	require.NoError(t, err)
+	require.NoError(t, authority.Issue(foreignDirectory, pki.Identity{Role: pki.RoleOperator, Name: "operator"}, time.Hour))
+	c.requireFailure("--role operator", "status", "--operator-credentials", foreignDirectory)
+
+	c.requireSuccess("cert", "issue", "--role", "operator", "--name", "operator")
+	require.Contains(t, c.requireSuccess("status", "--json"), `"stale": true`)
 }

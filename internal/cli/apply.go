@@ -56,7 +56,9 @@ capacity is refused. Nothing is deleted without --prune.
 			return err
 		}
 		if *wait && !request.DryRun {
-			time.Sleep(result.GetEffectiveDelay())
+			if err := client.WaitUntilInForce(ctx, result); err != nil {
+				return err
+			}
 		}
 		for _, warning := range result.Warnings {
 			command.PrintErrln("warning:", warning)

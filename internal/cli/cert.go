@@ -32,7 +32,7 @@ contacts no node. A running node uses replaced files without a restart or a new 
 		Args: rejectArguments,
 	}
 	flags := command.Flags()
-	role := flags.String("role", "", "guard, gateway, worker or learner (required)")
+	role := flags.String("role", "", "guard, gateway, worker, learner or operator (required)")
 	name := flags.String("name", "", "node name (required)")
 	clusterPath := flags.String("cluster", defaultClusterFile, "cluster.json `file`, whose ca_file locates the authority")
 	authorityDirectory := flags.String("ca-dir", "", "`directory` with ca.pem and ca-key.pem, instead of --cluster")

@@ -28,8 +28,8 @@ var defaultClusterFile = filepath.Join(devcluster.DefaultDirectory, clusterfile.
 
 // clusterFlags tell a command how to reach a cluster.
 type clusterFlags struct {
-	path, caFile, token string
-	adminURLs           []string
+	path, caFile, token, operatorCredentials string
+	adminURLs                                []string
 }
 
 func addClusterFlags(command *cobra.Command) *clusterFlags {
@@ -52,6 +52,13 @@ func addClusterFlags(command *cobra.Command) *clusterFlags {
 		"token",
 		"",
 		"admin `token`, instead of the one in the cluster file; FLOORGUARD_TOKEN keeps it out of the process list",
+	)
+	flags.StringVar(
+		&cluster.operatorCredentials,
+		"operator-credentials",
+		"",
+		"`directory` of an operator certificate, which status needs without a majority "+
+			"(default: operator/credentials, beside the CA certificate's directory)",
 	)
 	return cluster
 }
@@ -82,6 +89,11 @@ func (f *clusterFlags) loadFile() (*clusterfile.File, error) {
 			url = "https://" + url
 		}
 		file.Nodes = append(file.Nodes, clusterfile.Node{Role: pki.RoleGuard, AdminURL: url})
+	}
+	if file.OperatorCredentials = f.operatorCredentials; f.operatorCredentials != "" {
+		if _, err := pki.Load(f.operatorCredentials); err != nil {
+			return nil, fmt.Errorf("--operator-credentials: %w", err)
+		}
 	}
 	file.CAFile = cmp.Or(f.caFile, file.CAFile)
 	file.AdminToken = cmp.Or(strings.TrimSpace(f.token), file.AdminToken)

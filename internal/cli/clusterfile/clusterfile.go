@@ -4,6 +4,7 @@ package clusterfile
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -18,6 +19,8 @@ const (
 	FileName = "cluster.json"
 	// FormatVersion is the newest format that Read accepts and the one that Write produces.
 	FormatVersion = 1
+	// OperatorName is the name of the operator certificate that init and dev issue.
+	OperatorName = "operator"
 )
 
 // File is the content of cluster.json. It holds secrets.
@@ -28,6 +31,8 @@ type File struct {
 	// CAFile is the cluster authority's certificate. Read resolves a relative path against the
 	// directory of cluster.json.
 	CAFile string `json:"ca_file"`
+	// OperatorCredentials is a directory that replaces the default of GetOperatorCredentials.
+	OperatorCredentials string `json:"-"`
 	// APIKeys maps each tenant of a development cluster to one of its keys.
 	APIKeys map[string]string `json:"api_keys,omitempty"`
 	Nodes   []Node            `json:"nodes"`
@@ -86,6 +91,12 @@ func (f *File) Write(path string) error {
 		return err
 	}
 	return atomicfile.Write(path, append(data, '\n'), 0o600)
+}
+
+// GetOperatorCredentials returns the directory of the operator certificate. By default it is the one to which
+// 'cert issue' writes that of OperatorName.
+func (f *File) GetOperatorCredentials() string {
+	return cmp.Or(f.OperatorCredentials, filepath.Join(filepath.Dir(f.CAFile), "..", OperatorName, "credentials"))
 }
 
 // FindNode returns the node with the given name, or nil.

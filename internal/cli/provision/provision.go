@@ -64,7 +64,7 @@ func (s Spec) buildGenesis() (guard.Genesis, error) {
 		if err := member.Validate(); err != nil {
 			return genesis, err
 		}
-		if member.Name == AuthorityDirectoryName || member.Name == clusterfile.FileName {
+		if slices.Contains([]string{AuthorityDirectoryName, clusterfile.FileName, clusterfile.OperatorName}, member.Name) {
 			return genesis, fmt.Errorf("the guard name %q is reserved", member.Name)
 		}
 		for _, other := range genesis.Members {
@@ -114,6 +114,13 @@ func Create(directory string, spec Spec) (*pki.Authority, *clusterfile.File, err
 	}
 	var group errgroup.Group
 	group.Go(func() error { return authority.Save(filepath.Join(directory, AuthorityDirectoryName)) })
+	group.Go(func() error {
+		return authority.Issue(
+			filepath.Join(directory, clusterfile.OperatorName, CredentialsDirectoryName),
+			pki.Identity{Role: pki.RoleOperator, Name: clusterfile.OperatorName},
+			pki.DefaultValidity,
+		)
+	})
 	for _, member := range genesis.Members {
 		file.Nodes = append(
 			file.Nodes,

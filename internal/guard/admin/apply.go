@@ -18,6 +18,23 @@ import (
 // deadlineHeadroom is the least ratio of capacity to floors at which P7 holds.
 const deadlineHeadroom = 1.25
 
+const applyPath = "/v1/apply"
+
+// routeApply treats a dry run as a read, which needs no fencing token and accepts a read-only admin token.
+func (s *server) routeApply(ctx context.Context, r *request) (any, error) {
+	var body ApplyRequest
+	switch err := r.decodeBody(&body); {
+	case err != nil:
+		return nil, err
+	case body.DryRun:
+		return s.routeToControlLeader(s.applyTenants)(ctx, r)
+	case r.isReadOnly:
+		return nil, errReadOnlyToken
+	default:
+		return s.routeChange(s.applyTenants)(ctx, r)
+	}
+}
+
 func (s *server) applyTenants(ctx context.Context, r *request) (any, error) {
 	var body ApplyRequest
 	if err := r.decodeBody(&body); err != nil {

@@ -28,6 +28,8 @@ type apiCall struct {
 	// body is encoded as JSON. A successful response is decoded into result. Either may be nil.
 	body, result any
 	fencingToken uint64 // 0 for none
+	// isDryRun marks a POST request that changes nothing, and so takes no fencing token.
+	isDryRun bool
 }
 
 // caller sends single requests to guards, for the client and for a guard that asks its peers.

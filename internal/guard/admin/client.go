@@ -38,8 +38,10 @@ type Client struct {
 	OnPending func(reason string)
 
 	caller
-	urls  []string
-	token string
+	// anonymous presents no operator certificate.
+	anonymous caller
+	urls      []string
+	token     string
 	// preferred is the index of the URL to try first.
 	preferred atomic.Int64
 }
@@ -50,7 +52,13 @@ func NewClientFromFile(file *clusterfile.File) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the cluster's CA certificate: %w", err)
 	}
-	client := &Client{caller: newCaller(tlsConfig, false), token: file.AdminToken}
+	client := &Client{caller: newCaller(tlsConfig, false), anonymous: newCaller(tlsConfig, false), token: file.AdminToken}
+	// Only a status without a majority needs the certificate, and a guard's refusal then names it.
+	if credentials, err := pki.Load(file.GetOperatorCredentials()); err == nil {
+		operatorConfig := tlsConfig.Clone()
+		operatorConfig.GetClientCertificate = credentials.GetClientConfig(pki.RoleGuard).GetClientCertificate
+		client.caller = newCaller(operatorConfig, false)
+	}
 	for _, node := range file.ListNodes(pki.RoleGuard) {
 		if parsed, err := url.Parse(node.AdminURL); err != nil || parsed.Scheme != "https" || parsed.Host == "" {
 			return nil, fmt.Errorf("invalid admin URL %q: expected https://HOST:PORT", node.AdminURL)
@@ -64,7 +72,10 @@ func NewClientFromFile(file *clusterfile.File) (*Client, error) {
 }
 
 // Close releases the client's idle connections.
-func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
+func (c *Client) Close() {
+	c.httpClient.CloseIdleConnections()
+	c.anonymous.httpClient.CloseIdleConnections()
+}
 
 // isPermanent reports whether repeating the request cannot change its result.
 func isPermanent(err error) bool {
@@ -173,8 +184,19 @@ func (c *Client) Apply(ctx context.Context, request ApplyRequest) (*ApplyResult,
 	result := new(ApplyResult)
 	return result, c.sendWithRetries(
 		ctx,
-		apiCall{method: http.MethodPost, path: "/v1/apply", body: request, result: result},
+		apiCall{method: http.MethodPost, path: applyPath, body: request, result: result, isDryRun: request.DryRun},
 	)
+}
+
+// WaitUntilInForce returns once the contracts of result are in force, and every current status shows them.
+func (c *Client) WaitUntilInForce(ctx context.Context, result *ApplyResult) error {
+	for delay := result.GetEffectiveDelay(); wait.Sleep(ctx, delay); delay = retryInterval {
+		status, err := c.GetStatusSummary(ctx)
+		if isPermanent(err) || err == nil && !status.Stale && status.Time.Unix() >= result.EffectiveWindow {
+			return err
+		}
+	}
+	return fmt.Errorf("the change is committed, but no guard has confirmed that it is in force: %w", context.Cause(ctx))
 }
 
 // CreateKeys generates and stores one secret for each of specs, and returns the keys in that order.

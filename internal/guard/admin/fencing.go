@@ -12,7 +12,6 @@ import (
 
 	"github.com/floorguard/floorguard/internal/base/wait"
 	"github.com/floorguard/floorguard/internal/guard/control"
-	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
@@ -33,6 +32,9 @@ const (
 )
 
 var (
+	errFencingTokenRequired = &Error{http.StatusPreconditionRequired,
+		"a change needs a fencing token: POST " + fencingTokenPath + ", and send the response's fencing_token in the " +
+			"header " + fencingTokenHeader + " with every attempt of this change"}
 	errSuperseded = &Error{http.StatusConflict,
 		"a change with a later fencing token was made first; repeat the request with a new token"}
 	errFencingTokenExpired = errors.New(
@@ -64,53 +66,28 @@ func repeatWhileSuperseded(ctx context.Context, attempt func() error) error {
 func changeNothing(*catalog.Catalog, *catalog.Change) error { return nil }
 
 // issueFencingToken runs on the control leader.
-func (s *server) issueFencingToken(ctx context.Context, r *request) (fencingTokenResponse, error) {
+func (s *server) issueFencingToken(ctx context.Context, r *request) (any, error) {
 	_, after, err := s.node.ExecuteControl(ctx, r.actor, changeNothing)
 	if err != nil {
-		return fencingTokenResponse{}, err
+		return nil, err
 	}
 	return fencingTokenResponse{after.Version}, nil
 }
 
-func (s *server) serveFencingToken(ctx context.Context, r *request) (any, error) {
-	return s.issueFencingToken(ctx, r)
-}
-
-func (s *server) fetchFencingToken(ctx context.Context, r *request) (response fencingTokenResponse, err error) {
-	if s.node.GetLeader(protocol.ControlGroup) == s.node.GetMemberID() {
-		return s.issueFencingToken(ctx, r)
-	}
-	call := apiCall{method: http.MethodPost, path: fencingTokenPath, result: &response}
-	err = s.callLeader(ctx, protocol.ControlGroup, r.token, call)
-	return response, err
-}
-
-// requireFencingToken sets request.fencingToken from the header. For a request without one, this guard takes the
-// tokens in place of the client, for as long as the client's connection is open.
-func (s *server) requireFencingToken(handle handler) handler {
+// requireFencingToken sets request.fencingToken from the header. Without one, a late request would equal a new one.
+func requireFencingToken(handle handler) handler {
 	return func(ctx context.Context, r *request) (any, error) {
-		if header := r.Header.Get(fencingTokenHeader); header != "" {
-			token, err := strconv.ParseUint(header, 10, 64)
-			if err != nil || token == 0 {
-				return nil, &Error{http.StatusBadRequest,
-					fmt.Sprintf("%s must be a token from POST %s, got %q", fencingTokenHeader, fencingTokenPath, header)}
-			}
-			r.fencingToken = token
-			return handle(ctx, r)
+		header := r.Header.Get(fencingTokenHeader)
+		if header == "" {
+			return nil, errFencingTokenRequired
 		}
-		var result any
-		err := repeatWhileSuperseded(ctx, func() error {
-			response, err := s.fetchFencingToken(ctx, r)
-			if err != nil {
-				return err
-			} else if ctx.Err() != nil {
-				return ctx.Err()
-			}
-			r.fencingToken = response.FencingToken
-			result, err = handle(ctx, r)
-			return err
-		})
-		return result, err
+		token, err := strconv.ParseUint(header, 10, 64)
+		if err != nil || token == 0 {
+			return nil, &Error{http.StatusBadRequest,
+				fmt.Sprintf("%s must be a token from POST %s, got %q", fencingTokenHeader, fencingTokenPath, header)}
+		}
+		r.fencingToken = token
+		return handle(ctx, r)
 	}
 }
 
@@ -193,7 +170,7 @@ func fenceSingleCommand(token uint64, command control.Command) control.Command {
 // sendFencedAttempt is sendAttempt, but first gives a change a fencing token, which it keeps until it is superseded.
 func (c *Client) sendFencedAttempt(ctx context.Context, urlIndex int, call *apiCall) error {
 	return repeatWhileSuperseded(ctx, func() error {
-		if call.method != http.MethodGet && call.fencingToken == 0 {
+		if call.method != http.MethodGet && !call.isDryRun && call.fencingToken == 0 {
 			var response fencingTokenResponse
 			issuance := apiCall{method: http.MethodPost, path: fencingTokenPath, result: &response}
 			if err := c.sendAttempt(ctx, urlIndex, issuance); err != nil {

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"crypto/subtle"
 	"net/http"
 	"strconv"
 	"strings"
@@ -14,18 +15,26 @@ import (
 const proxyTimeout = 2 * time.Second
 
 // NewDashboardProxy returns a handler that serves the dashboard and relays its two queries to whichever
-// guard answers. It presents only the browser's token, never the client's own.
+// guard answers. It presents only the browser's token, never the client's own, and the operator
+// certificate only for a browser that has the client's token.
 func (c *Client) NewDashboardProxy() http.Handler {
 	mux := http.NewServeMux()
 	dashboard.Register(mux)
 	addQuery := func(path string, query func(context.Context, *Client, *http.Request) (any, error)) {
 		mux.HandleFunc("GET "+path, func(writer http.ResponseWriter, r *http.Request) {
+			if err := checkQuery(r); err != nil {
+				writeResponse(writer, nil, err)
+				return
+			}
 			ctx, cancel := context.WithTimeout(r.Context(), proxyTimeout)
 			defer cancel()
 			client := &Client{
-				caller: c.caller,
+				caller: c.anonymous,
 				urls:   c.urls,
 				token:  strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "),
+			}
+			if subtle.ConstantTimeCompare([]byte(client.token), []byte(c.token)) == 1 {
+				client.caller = c.caller
 			}
 			client.preferred.Store(c.preferred.Load())
 			result, err := query(ctx, client, r)

@@ -11,7 +11,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/base/wait"
@@ -41,6 +40,7 @@ const (
 
 type server struct {
 	node                      *guard.Node
+	credentials               *pki.Credentials
 	peers                     caller
 	fullStatus, summaryStatus *sharedStatus
 }
@@ -48,9 +48,10 @@ type server struct {
 // request is an authenticated request.
 type request struct {
 	*http.Request
-	token string
-	actor protocol.KeyID
-	body  []byte
+	token      string
+	actor      protocol.KeyID
+	isReadOnly bool
+	body       []byte
 	// fencingToken is set for a request that changes the cluster.
 	fencingToken uint64
 }
@@ -66,12 +67,13 @@ func Serve(ctx context.Context, address string, credentials *pki.Credentials, no
 	}
 	s := &server{
 		node:          node,
+		credentials:   credentials,
 		peers:         newCaller(credentials.GetClientConfig(pki.RoleGuard), true),
 		fullStatus:    newSharedStatus(),
 		summaryStatus: newSharedStatus(),
 	}
 	defer s.peers.httpClient.CloseIdleConnections()
-	return ops.ServeHTTP(ctx, tls.NewListener(listener, credentials.GetAnonymousServerConfig()), s.buildRoutes())
+	return ops.ServeHTTP(ctx, tls.NewListener(listener, credentials.GetOptionalClientServerConfig()), s.buildRoutes())
 }
 
 func (s *server) buildRoutes() http.Handler {
@@ -79,15 +81,15 @@ func (s *server) buildRoutes() http.Handler {
 		"GET /v1/status":                    s.getStatus,
 		"GET /v1/activity":                  s.getActivity,
 		"GET /v1/node":                      s.getNodeReport,
-		"POST /v1/apply":                    s.routeChange(s.applyTenants),
+		"POST " + applyPath:                 s.routeApply,
 		"PUT /v1/workers/{name}/drain":      s.routeChange(s.setWorkerDrained),
 		"POST /v1/members":                  s.routeChange(s.addMember),
 		"DELETE /v1/members/{name}":         s.routeChange(s.removeMember),
 		"POST /v1/shards":                   s.routeChange(s.addShard),
 		"POST " + movePath:                  s.routeChange(s.moveTenant),
 		"POST " + acknowledgeRestorePath:    s.routeChange(s.acknowledgeRestore),
-		http.MethodPost + " " + replicaPath: s.requireFencingToken(s.serveReplicaChange),
-		"POST " + fencingTokenPath:          s.routeToControlLeader(s.serveFencingToken),
+		http.MethodPost + " " + replicaPath: requireFencingToken(s.serveReplicaChange),
+		"POST " + fencingTokenPath:          s.routeToControlLeader(s.issueFencingToken),
 	}
 	for _, kind := range []KeyKind{APIKeys, AdminTokens} {
 		keys := keyHandlers{s, kind}
@@ -115,53 +117,9 @@ func (s *server) buildRoutes() http.Handler {
 	)
 	mux.Handle(
 		"GET /v1/audit/",
-		s.requireFreshCatalog(
-			s.requireToken(func(writer http.ResponseWriter, r *request) { auditHandler.ServeHTTP(writer, r.Request) }),
-		),
+		s.requireToken(func(writer http.ResponseWriter, r *request) { auditHandler.ServeHTTP(writer, r.Request) }),
 	)
 	return mux
-}
-
-// requireFreshCatalog waits out an election, and then refuses the request while the catalog may lack a revocation.
-func (s *server) requireFreshCatalog(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, r *http.Request) {
-		if wait.Until(r.Context(), operationTimeout, catalogPollInterval, s.node.IsCatalogFresh) {
-			next.ServeHTTP(writer, r)
-			return
-		}
-		writeResponse(writer, nil, newRetryError("this guard has no contact with a majority, so it cannot check the "+
-			"admin token; --data-dir reads its disk"))
-	})
-}
-
-// requireToken admits a request with an admin token. A read-only token admits only GET requests.
-func (s *server) requireToken(next func(http.ResponseWriter, *request)) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, httpRequest *http.Request) {
-		token, _ := strings.CutPrefix(httpRequest.Header.Get("Authorization"), "Bearer ")
-		var key *catalog.Key
-		s.waitForCatalog(func(current *catalog.Catalog) bool {
-			key = current.Authenticate([]byte(token))
-			return key != nil || token == ""
-		})
-		switch {
-		case key == nil && token != "" && !s.node.IsCatalogFresh():
-			writeResponse(
-				writer,
-				nil,
-				newRetryError("this guard does not know the admin token and has no contact with a majority"),
-			)
-		case key == nil && s.node.GetCatalog().Restore.Suspension.AdminTokens:
-			writer.Header().Set("WWW-Authenticate", "Bearer")
-			writeResponse(writer, nil, errTokensSuspended)
-		case key == nil || key.Tenant != 0:
-			writer.Header().Set("WWW-Authenticate", "Bearer")
-			writeResponse(writer, nil, errInvalidToken)
-		case key.ReadOnly && httpRequest.Method != http.MethodGet:
-			writeResponse(writer, nil, &Error{http.StatusForbidden, "the admin token is read-only"})
-		default:
-			next(writer, &request{Request: httpRequest, token: token, actor: key.ID})
-		}
-	})
 }
 
 // waitForCatalog reports whether the local catalog satisfies condition within replicationDelay.
@@ -173,8 +131,6 @@ func (s *server) waitForCatalog(condition func(*catalog.Catalog) bool) bool {
 		func() bool { return condition(s.node.GetCatalog()) },
 	)
 }
-
-var errInvalidToken = &Error{http.StatusUnauthorized, "the admin token is missing, unknown or revoked"}
 
 func newRetryError(format string, arguments ...any) error {
 	return &Error{http.StatusServiceUnavailable, fmt.Sprintf(format, arguments...)}
@@ -240,7 +196,7 @@ func getStatusCode(err error) int {
 
 // routeChange is routeToControlLeader for a request that changes the cluster, which it fences and logs.
 func (s *server) routeChange(handle handler) handler {
-	return s.requireFencingToken(s.routeToControlLeader(func(ctx context.Context, r *request) (any, error) {
+	return requireFencingToken(s.routeToControlLeader(func(ctx context.Context, r *request) (any, error) {
 		result, err := handle(ctx, r)
 		slog.Info("admin request", "method", r.Method, "path", r.URL.Path, "token_id", r.actor, "error", err)
 		return result, err

@@ -71,10 +71,22 @@ func (c *Credentials) GetClusterID() string {
 func (c *Credentials) ServerConfig(allowed ...Role) *tls.Config {
 	config := c.GetAnonymousServerConfig()
 	config.ClientAuth = tls.RequireAnyClientCert // VerifyConnection verifies it against the reloaded authorities.
-	config.VerifyConnection = func(state tls.ConnectionState) error {
-		return verifyChain(state.PeerCertificates, c.getKeyMaterial().authorities, x509.ExtKeyUsageClientAuth, allowed)
-	}
+	config.VerifyConnection = func(state tls.ConnectionState) error { return c.VerifyClient(state, allowed...) }
 	return config
+}
+
+// GetOptionalClientServerConfig returns a configuration that accepts every client, and asks for a certificate of the
+// cluster. That is unverified until VerifyClient.
+func (c *Credentials) GetOptionalClientServerConfig() *tls.Config {
+	config := c.GetAnonymousServerConfig()
+	config.ClientAuth = tls.RequestClientCert
+	config.ClientCAs = c.getKeyMaterial().authorities // A browser then offers no unrelated certificate.
+	return config
+}
+
+// VerifyClient returns an error unless the client sent a valid certificate with one of the allowed roles.
+func (c *Credentials) VerifyClient(state tls.ConnectionState, allowed ...Role) error {
+	return verifyChain(state.PeerCertificates, c.getKeyMaterial().authorities, x509.ExtKeyUsageClientAuth, allowed)
 }
 
 // GetAnonymousServerConfig returns a configuration that requests no client certificate, for a server
@@ -185,7 +197,7 @@ func readKeyMaterial(directory string) (*keyMaterial, error) {
 		[]*x509.Certificate{certificate.Leaf},
 		authorities,
 		x509.ExtKeyUsageClientAuth,
-		Roles,
+		certificateRoles,
 	); err != nil {
 		return nil, err
 	}

@@ -24,8 +24,13 @@ const (
 	RoleLearner Role = "learner"
 )
 
-// Roles lists every valid role.
+// RoleOperator lets the holder of an admin token read the status of a guard that cannot check for its revocation.
+const RoleOperator Role = "operator"
+
+// Roles lists the node roles.
 var Roles = []Role{RoleGuard, RoleGateway, RoleWorker, RoleLearner}
+
+var certificateRoles = append(slices.Clone(Roles), RoleOperator)
 
 // Identity is the authenticated role and name of a node.
 type Identity struct {
@@ -38,8 +43,8 @@ var nodeNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
 // Validate returns an error if the role is unknown or the name is malformed.
 func (identity Identity) Validate() error {
-	if !slices.Contains(Roles, identity.Role) {
-		return fmt.Errorf("unknown role %q: expected one of %v", identity.Role, Roles)
+	if !slices.Contains(certificateRoles, identity.Role) {
+		return fmt.Errorf("unknown role %q: expected one of %v", identity.Role, certificateRoles)
 	}
 	if !nodeNamePattern.MatchString(identity.Name) {
 		return fmt.Errorf(

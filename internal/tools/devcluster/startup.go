@@ -136,7 +136,8 @@ func (c *Cluster) prepareFiles() error {
 	}
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentIssues)
-	for _, node := range nodes {
+	operator := clusterfile.Node{Name: clusterfile.OperatorName, Role: pki.RoleOperator}
+	for _, node := range append([]clusterfile.Node{operator}, nodes...) {
 		group.Go(func() error {
 			credentialsDirectory := c.getPath(node.Name, provision.CredentialsDirectoryName)
 			if _, err := pki.Load(credentialsDirectory); err == nil {

@@ -1,0 +1,33 @@
+package admin
+
+import (
+	"net/http"
+	"path"
+
+	"github.com/floorguard/floorguard/internal/net/urlquery"
+)
+
+// queryParameters has the parameters of each GET route that takes any, by the last element of its path.
+var queryParameters = map[string][]string{
+	"status":   {"summary"},
+	"node":     {"summary"},
+	"activity": {"windows", "tenant"},
+	"segments": {"through"},
+	"entries":  {"first", "last", "head"},
+}
+
+// checkQuery refuses a query that the request's route would ignore in whole or in part.
+func checkQuery(r *http.Request) error {
+	var allowed []string
+	if r.Method == http.MethodGet || r.Method == http.MethodHead {
+		allowed = queryParameters[path.Base(r.URL.Path)]
+	}
+	values, err := urlquery.Parse(r.URL.RawQuery, allowed, "tenant")
+	if err != nil {
+		return &Error{http.StatusBadRequest, err.Error()}
+	}
+	if summary := values.Get("summary"); values.Has("summary") && summary != "true" && summary != "false" {
+		return &Error{http.StatusBadRequest, `the query parameter "summary" must be true or false`}
+	}
+	return nil
+}
