@@ -169,6 +169,7 @@ components:
     X-Request-Id: {description: 'The request ID, given or generated', schema: {type: string}}
     Floorguard-Ticket: {description: The ID of the admission in the audit log, schema: {type: string}}
     Floorguard-Refusal: {description: The ID of a logged refusal, schema: {type: string}}
+    Floorguard-Ticket-Unknown: {description: Present when the request ID was not looked up and may have a ticket, schema: {type: boolean}}
     Floorguard-Class: {description: The class of the ticket, schema: {$ref: '#/components/schemas/Class'}}
     Floorguard-Window: {description: The arrival window in Unix seconds, schema: {type: integer, format: int64}}
     Idempotent-Replayed: {description: Present when an earlier request created the ticket, schema: {type: boolean}}
@@ -220,6 +221,7 @@ components:
         Retry-After: {$ref: '#/components/headers/Retry-After'}
         retry-after-ms: {$ref: '#/components/headers/retry-after-ms'}
         Floorguard-Refusal: {$ref: '#/components/headers/Floorguard-Refusal'}
+        Floorguard-Ticket-Unknown: {$ref: '#/components/headers/Floorguard-Ticket-Unknown'}
         X-Request-Id: {$ref: '#/components/headers/X-Request-Id'}
         Floorguard-Ticket: {$ref: '#/components/headers/Floorguard-Ticket'}
         Floorguard-Class: {$ref: '#/components/headers/Floorguard-Class'}

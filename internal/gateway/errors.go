@@ -61,8 +61,19 @@ var (
 	errOverloaded = newCauseError(
 		protocol.CodeOverloaded,
 		http.StatusTooManyRequests,
-		"no spare capacity for a request that is best-effort or above the contract's floor; retry later. "+
-			"An earlier request with the same Idempotency-Key is not affected, and may have run",
+		"no spare capacity for a request that is best-effort or above the contract's floor; retry later",
+	)
+	errOverloadedUnchecked = &apiError{
+		http.StatusTooManyRequests,
+		protocol.CodeOverloaded.String(),
+		"Idempotency-Key",
+		"this gateway is too busy to look up the request ID, so an earlier request with it may have run and been billed; " +
+			"retry with the same ID, on any gateway",
+	}
+	errNoLiveWorker = newCauseError(
+		protocol.CodeOverloaded,
+		http.StatusServiceUnavailable,
+		"the model has no live worker; retry later, with the same Idempotency-Key",
 	)
 	errUnavailable = newCauseError(
 		protocol.CodeGuardUnavailable,
@@ -174,6 +185,19 @@ func (g *gateway) newOutcomeError(status *protocol.Update) *apiError {
 			fmt.Sprintf("%s: live_capacity_rps %d, floor_sum_rps %d, shortfall_rps %d",
 				failure.message, model.LiveCapacityRPS, model.FloorSumRPS, model.GetShortfallRPS()),
 		)
+	}
+	return failure
+}
+
+// refineRefusal replaces errOverloaded where a rate limit, or a free request ID, would be the wrong conclusion.
+func (x *exchange) refineRefusal(failure *apiError) *apiError {
+	if failure != errOverloaded || x.hasTicket() {
+		return failure
+	}
+	if model := x.gateway.view.Load().catalog.GetModel(x.Attempt.Model); model != nil && model.LiveWorkers == 0 {
+		return errNoLiveWorker
+	} else if x.IsKeyUnchecked() {
+		return errOverloadedUnchecked
 	}
 	return failure
 }

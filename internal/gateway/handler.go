@@ -347,7 +347,7 @@ func (x *exchange) submitQuery(kind lifecycle.Kind) *apiError {
 func (x *exchange) submit() {
 	x.Attachment, x.view = x, nil
 	x.InputAge, x.HasLeft = x.conn.MeasureInputAge()
-	x.WasThrottled = x.conn.WasThrottled()
+	x.WasThrottled, x.SharesConnection = x.conn.WasThrottled(), x.isMultiplexed
 	x.sampleTiming()
 	now := x.gateway.lock() // An eviction calls the listener from another goroutine, and must find the request submitted.
 	x.conn.SetDisconnectListener(x)

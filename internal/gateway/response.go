@@ -154,6 +154,7 @@ func (x *exchange) hasWorkerError() bool {
 }
 
 func (x *exchange) writeError(scratch *responseScratch, failure *apiError) {
+	failure = x.refineRefusal(failure)
 	scratch.body = failure.appendBody(scratch.body[:0])
 	body := scratch.body
 	if x.hasWorkerError() && gjson.GetBytes(x.Response, "error").IsObject() {
@@ -174,6 +175,9 @@ func (x *exchange) writeError(scratch *responseScratch, failure *apiError) {
 	x.startHeaders(headers, "application/json")
 	shouldRetry := x.shouldRetry(failure)
 	headers.add("x-should-retry", strconv.FormatBool(shouldRetry))
+	if shouldRetry && x.IsKeyUnchecked() {
+		headers.add("Floorguard-Ticket-Unknown", "true")
+	}
 	if shouldRetry || x.RetryAfter > 0 {
 		delay := x.chooseRetryDelay(failure)
 		headers.addInteger("Retry-After", int64((delay+time.Second-1)/time.Second), "")

@@ -1,7 +1,6 @@
 package httpserver
 
 import (
-	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -10,29 +9,6 @@ import (
 
 	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
-
-// The kernel merges a socket's unread packets under the time of the last one.
-func TestHTTP2RequestsOfASlowSenderKeepTheirArrivalsThroughAPause(t *testing.T) {
-	const reason = "a request has the arrival of a later one"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		const interval, requestCount = 100 * time.Millisecond, 8
-		f, _ := startHTTP2Server(t, time.Minute)
-		c := f.connectHTTP2()
-		f.blockRounds.Lock()
-		f.Loop.RequestRound()
-		time.Sleep(interval)
-		var ids []uint32
-		for range requestCount {
-			ids = append(ids, c.sendHeader("/age", true))
-			time.Sleep(interval)
-		}
-		f.blockRounds.Unlock()
-		var ageMs int64
-		_, err := fmt.Sscanf(c.readResult(ids[0]), "200 %d", &ageMs)
-		require.NoError(t, err)
-		require.Greater(t, ageMs, (requestCount-1)*interval.Milliseconds(), reason)
-	})
-}
 
 // HTTP/1.1 cannot announce the close of an idle connection.
 func TestEvictionResetsNoRequestOfALaggingClient(t *testing.T) {

@@ -20,6 +20,8 @@ type environment struct {
 	// so that a pause or a busy processor here is not blamed on a peer.
 	uptime   time.Duration
 	nextTick time.Duration
+	// lastPause is the latest time for which this process did not run for at least minRecordedPause.
+	lastPause timeSpan
 
 	catalog *catalog.Catalog
 	// workersVersion is the version of the last change of catalog.Workers.
@@ -36,6 +38,9 @@ func (e *environment) setTime(now time.Duration) {
 	elapsed := now - e.now
 	runningTime := min(elapsed, max(e.nextTick-e.now, lightTickInterval)+maxTickLateness)
 	e.uptime += runningTime
+	if elapsed-runningTime >= minRecordedPause {
+		e.lastPause = timeSpan{e.now, now}
+	}
 	e.now = now
 }
 

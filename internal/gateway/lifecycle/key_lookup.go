@@ -20,6 +20,13 @@ const (
 	lookupFound               // the request ID is taken, and the request is sent as an Attempt
 )
 
+// IsKeyUnchecked reports whether the request ends without the leader's word on its client's request ID,
+// which may so have a ticket.
+func (r *Request) IsKeyUnchecked() bool {
+	isKeyFree := r.lookup == lookupPending && r.EndReason == EndShed
+	return len(r.Attempt.RequestID) > 0 && !r.Attempt.GeneratedID && r.Status.Decision == 0 && !isKeyFree
+}
+
 // startKeyLookup makes a request that would be shed a lookup, and reports whether it did.
 func (m *Machine) startKeyLookup(request *Request) bool {
 	s := request.session

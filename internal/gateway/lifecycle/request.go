@@ -61,6 +61,8 @@ type Request struct {
 	// HasLeft says that its client closed the connection meanwhile.
 	InputAge time.Duration
 	HasLeft  bool
+	// SharesConnection says that InputAge may be that of a later request on the same HTTP/2 connection.
+	SharesConnection bool
 	// WasThrottled says that InputAge includes a wait for a limit of the request's own tenant.
 	WasThrottled bool
 	// Wait is how long a lookup or cancellation waits for the ticket to close.

@@ -43,6 +43,9 @@ func (m *Machine) Submit(now time.Duration, request *Request) {
 	if request.InputAge > 0 {
 		request.Attempt.Arrival = s.counter.backdateArrival(request.Attempt.Arrival, request.InputAge)
 	}
+	if request.SharesConnection {
+		m.markUncertainArrival(s, request)
+	}
 	m.delay.addRequest(request.InputAge)
 	m.lastHandle++
 	request.countingSession = s

@@ -3,12 +3,11 @@ package admission
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 func TestBucketMatchesPlainAlgorithmOnOrderedArrivals(t *testing.T) {
@@ -43,19 +42,34 @@ func BenchmarkTakeToken(b *testing.B) {
 	}
 }
 
-func TestReorderedArrivalDeniesNoConformingRequest(t *testing.T) {
-	const reason = "a request that fits the bucket in arrival order has no token"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		const interval, depth, start = 10, 1, 100
-		var ordered, reordered bucket
-		isConforming, hasToken := map[int64]bool{}, map[int64]bool{}
-		for _, offset := range []int64{0, 6, 12} {
-			isConforming[offset] = ordered.takeToken(start+offset, interval, depth)
-		}
-		for _, offset := range []int64{6, 12, 0} {
-			hasToken[offset] = reordered.takeToken(start+offset, interval, depth)
-		}
-		require.True(t, isConforming[12])
-		require.True(t, hasToken[12], reason)
+// listGranted returns the arrivals that take a token if they are decided in the given order.
+func listGranted(arrivals []int64, interval, depth int64) []int64 {
+	var tokens bucket
+	return slices.DeleteFunc(slices.Clone(arrivals), func(arrival int64) bool {
+		return !tokens.takeToken(arrival, interval, depth)
 	})
+}
+
+// With depth 1 and an interval of 10, each of the arrivals 7 to 15 after 6 conforms if 0 is decided later, or -1, and
+// so on. So no bucket grants exactly those of arrival order.
+func TestReorderedArrivalsCostATenantNoToken(t *testing.T) {
+	const interval, start = 10, 1000
+	random := rand.New(rand.NewPCG(1, 0))
+	shuffle := func(arrivals []int64) []int64 {
+		random.Shuffle(len(arrivals), func(i, j int) { arrivals[i], arrivals[j] = arrivals[j], arrivals[i] })
+		return arrivals
+	}
+	for range 20_000 {
+		depth, duration := 1+random.Int64N(4), 1+random.Int64N(20*interval)
+		arrivals := make([]int64, 1+random.IntN(30))
+		for index := range arrivals {
+			arrivals[index] = start + random.Int64N(duration)
+		}
+		slices.Sort(arrivals)
+		conforming := listGranted(arrivals, interval, depth)
+		require.GreaterOrEqual(t, len(listGranted(shuffle(arrivals), interval, depth)), len(conforming),
+			"a tenant beyond its bucket has fewer tokens than in arrival order: depth %d, %v", depth, arrivals)
+		require.Len(t, listGranted(shuffle(conforming), interval, depth), len(conforming),
+			"a tenant within its bucket is denied a token: depth %d, %v", depth, conforming)
+	}
 }
