@@ -73,6 +73,8 @@ The exception is the --cluster of bench, which no variable sets.`,
 		command := constructor()
 		if command.Name() == string(pki.RoleWorker) {
 			command.AddCommand(newDrainCommand(), newUndrainCommand())
+		} else if command.Name() == string(pki.RoleGateway) {
+			command.AddCommand(newRetireCommand())
 		}
 		root.AddCommand(command)
 	}

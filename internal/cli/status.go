@@ -121,7 +121,7 @@ func printStatus(output io.Writer, status *admin.Status, listAll bool) error {
 	if !listAll && len(contracts) > maxListedRows {
 		contracts = slices.DeleteFunc(slices.Clone(contracts), func(contract admin.ContractStatus) bool {
 			minute := contract.LastMinute
-			return contract.State == "reserved" && contract.Problem == "" && minute != nil &&
+			return contract.State == "reserved" && contract.Problem+contract.Warning == "" && minute != nil &&
 				minute.FloorMissed+minute.DeadlineMissed == 0
 		})
 	}

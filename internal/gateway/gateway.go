@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"math"
 	"net"
+	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -50,14 +51,16 @@ const (
 	maxPredialedWorkers     = 32
 	maxDescriptors          = 1 << 18
 	finalCountsTimeout      = 500 * time.Millisecond
-	pollInterval            = 10 * time.Millisecond
+	// deregistrationTimeout outlasts an election of the control leader.
+	deregistrationTimeout = 1500 * time.Millisecond
+	pollInterval          = 10 * time.Millisecond
 	// finalOutcomesTimeout bounds the wait after DrainTimeout for the outcomes and responses that may be billed.
 	finalOutcomesTimeout = 5 * time.Second
 )
 
 // Config configures a gateway. Start from NewDefaultConfig.
 type Config struct {
-	// Name tells a restart of this gateway from the start of another one, in reports.
+	// Name identifies the gateway in status.
 	Name string
 	// Address is that of the tenant API.
 	Address *net.TCPAddr
@@ -194,6 +197,10 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.validate(); err != nil {
 		return err
 	}
+	hostName, err := os.Hostname()
+	if err != nil {
+		return fmt.Errorf("read the host name: %w", err)
+	}
 	peers, closePeers := context.WithCancel(context.Background())
 	defer closePeers()
 	g, err := newGateway(peers, config)
@@ -212,8 +219,11 @@ func Run(ctx context.Context, config Config) error {
 	// A proxy without health checks tries another gateway if its connection is refused, but not after an error response.
 	wait.Until(ctx, maxListenDelay, pollInterval, func() bool { return g.checkReadiness() == nil })
 	if g.listener, err = g.openListener(peers); err != nil {
+		g.stop()
 		return fmt.Errorf("--listen: %w", err)
 	}
+	g.machine.HandleListen(g.lock(), hostName+" "+g.listener.Addr().String())
+	g.unlock()
 	g.acceptor.Go(func() { g.server.Serve(g.listener) })
 	config.Ops.SetReadiness(g.checkReadiness)
 	config.Logger.Info(
@@ -344,16 +354,19 @@ func (g *gateway) readMonotonic() time.Duration { return time.Since(g.start) }
 
 func (g *gateway) getClusterTime() protocol.Time { return g.machine.GetClusterTime(g.readMonotonic()) }
 
-// checkReadiness requires every shard at first. Later one is enough, so that an
+// checkReadiness requires the registration and every shard at first. Later one shard is enough, so that an
 // outage of one shard does not take the gateway from the tenants of the others.
 func (g *gateway) checkReadiness() error {
 	g.mutex.Lock()
 	live, total := g.machine.CountLiveSessions()
+	isRegistered := g.machine.GetCatalog().Gateways.Find(g.endpoint.Incarnation) != nil
 	g.mutex.Unlock()
 	if !lifecycle.IsCatalogFresh(g.view.Load().catalog, g.getClusterTime()) {
 		return errors.New("no guard supplies a fresh catalog")
 	} else if live == 0 || (live < total && !g.wasReady.Load()) {
 		return fmt.Errorf("%d of %d shard leaders answer", live, total)
+	} else if !isRegistered && !g.wasReady.Load() {
+		return errors.New("the control group has not yet registered this gateway")
 	}
 	g.wasReady.Store(true)
 	return nil
@@ -402,7 +415,9 @@ func (g *gateway) stop() {
 	g.server.Close()
 	g.machine.Stop(g.lock()) // The final counts must follow the last refusal that a client can get.
 	g.unlock()
-	g.waitUntil(finalCountsTimeout, g.machine.IsStopped)
+	g.waitUntil(deregistrationTimeout, func() bool {
+		return g.machine.GetCatalog().Version == 0 || g.machine.IsStopped() && g.machine.IsRegistered()
+	})
 }
 
 // waitUntil polls condition under the mutex and reports whether it held within timeout.

@@ -70,8 +70,10 @@ func (n *Node) ExecuteControl(
 
 // GetShardStats returns the local replica's counts, or nil if the shard is not hosted here.
 func (n *Node) GetShardStats(shard protocol.ShardID) (summary *stats.Summary) {
-	now := n.Now().Window()
-	n.ReadShardStats(shard, func(counts *stats.Collector, state *ledger.Ledger) { summary = counts.Summarize(state, now) })
+	gateways, now := n.GetCatalog().Gateways, n.Now().Window()
+	n.ReadShardStats(shard, func(counts *stats.Collector, state *ledger.Ledger) {
+		summary = counts.Summarize(state, gateways, now)
+	})
 	return summary
 }
 

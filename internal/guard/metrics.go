@@ -98,15 +98,6 @@ func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 			w.writeGauge("disk_free_bytes", "Free space of the data directory.", float64(status.DiskFreeBytes))
 		} else if host := n.getShard(protocol.ShardID(number - 1)); host != nil {
 			if counts := summaries[host.id]; counts != nil {
-				first := summaries[0]
-				if host.id != 0 && first != nil && counts.Silences.HasInheritedGap(first.Silences, n.Now().Window()) {
-					counts.IsIncomplete = true
-				}
-				for _, other := range summaries {
-					if other != nil && counts.Silences.HasMissingGateway(other.Silences, n.Now().Window()) {
-						counts.IsIncomplete = true
-					}
-				}
 				n.collectShard(w, name, counts)
 			}
 			host.stageHistograms.Collect(metrics)
@@ -191,6 +182,8 @@ func (n *Node) collectReachableReplicas(w metricWriter) {
 
 func (n *Node) collectShard(w metricWriter, group string, counts *stats.Summary) {
 	w.writeFlag("counts_incomplete", "Whether the last minute lacks some counts.", counts.IsIncomplete, "group", group)
+	w.writeGauge("silent_gateways", "Registered gateways whose counts have stopped.",
+		float64(len(counts.SilentGateways)), "group", group)
 	w.writeFlag("learner_fallback", "Whether the baseline policy is in charge.", counts.LearnerFallback, "group", group)
 	w.writeGauge("open_tickets", "Tickets without an outcome.", float64(counts.OpenTickets), "group", group)
 	w.writeCounter(

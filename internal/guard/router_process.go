@@ -130,6 +130,14 @@ func (r *router) DeliverShardReport(report *protocol.ShardReport) bool {
 	return r.node.control.handleShardReport(report)
 }
 
+func (r *router) DeliverGatewayRegistration(registration *protocol.GatewayRegistration) bool {
+	l := r.node.control.leadership.Load()
+	if l != nil {
+		l.update(func() { l.sequencer.HandleGatewayRegistration(*registration) })
+	}
+	return l != nil
+}
+
 func (r *router) DeliverStopReply(reply *protocol.StopReply) bool {
 	host := r.node.getShard(reply.Shard)
 	if host == nil || host.leadership.Load() == nil {

@@ -179,7 +179,7 @@ func (m *Machine) closeWindows(s *session) {
 	m.distributeUncounted()
 	c, current := &s.counter, m.clock.Now(m.now).Window()
 	if c.next == 0 {
-		c.next = current
+		c.next = m.firstCountedWindow
 	}
 	if m.uptime-c.endedAt >= countingDelay {
 		c.closable = c.ended

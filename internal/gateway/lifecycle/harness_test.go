@@ -43,6 +43,7 @@ type harness struct {
 	silentShards  map[protocol.ShardID]bool
 	flushInterval time.Duration // asked in new sessions
 	needsRelay    bool          // likewise
+	registrations []protocol.GatewayRegistration
 	subscribed    map[*Guard]bool
 	catalogFrozen bool
 	headers       map[protocol.ShardID]*protocol.ShardReply
@@ -305,6 +306,8 @@ func (h *harness) SendToGuard(guard *Guard, frame protocol.Frame, message codec.
 	case frame == protocol.FrameSubscribe:
 		snapshot := h.state.Snapshot()
 		h.subscribed[guard], h.inbox = true, append(h.inbox, func() { h.Guards.HandleCatalog(h.time, guard, snapshot, true) })
+	case frame == protocol.FrameGatewayRegistration:
+		h.registrations = append(h.registrations, *message.(*protocol.GatewayRegistration))
 	case frame == protocol.FrameUnsubscribe:
 		h.subscribed[guard] = false
 	case !h.unacknowledging[guard] && !h.silentShards[batch.Shard] && h.echoDelays[guard] == 0:

@@ -123,6 +123,9 @@ type Machine struct {
 
 	// uncounted holds the times of RecordUncounted that no session has yet, or is nil.
 	uncounted *timeSpan
+	// firstCountedWindow starts the Counts of every shard, also of one that is added later. It is 0 until then.
+	firstCountedWindow protocol.Window
+	registrar          registrar
 
 	batch protocol.ShardRequest
 }
@@ -139,6 +142,7 @@ func New(config Config, output Output) *Machine {
 		shedHints:   map[poolKey]shedHint{},
 	}
 	m.uncountedAfterCatalog = config.Unreported.AllShards
+	m.registrar.expected = protocol.GatewayRegistration{Incarnation: config.Incarnation, Name: config.Name}
 	m.Guards = GuardClient{
 		environment: &m.environment,
 		machine:     m,

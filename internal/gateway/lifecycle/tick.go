@@ -48,6 +48,7 @@ func (m *Machine) runTick() {
 		m.nextLinkTick = m.now + linkTickInterval
 		m.Workers.tickLinks()
 	}
+	m.tickRegistration()
 	for _, s := range m.sessions {
 		m.sendReplicaQueries(s)
 		m.tickSession(s)

@@ -11,7 +11,6 @@ import (
 
 	"github.com/floorguard/floorguard/internal/guard/stats"
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/storage/audit/coverage"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/trusted/ledger"
 )
@@ -43,8 +42,6 @@ type ShardActivity struct {
 	// Gaps holds the first and the last window of each range in which counts are missing.
 	Gaps      [][2]protocol.Window `json:"gaps"`
 	Contracts []ContractActivity   `json:"contracts"`
-	// Silences is set only in the answer to another guard.
-	Silences stats.Silences `json:"silences,omitzero"`
 }
 
 // ContractActivity is a contract's windows with at least one request.
@@ -104,9 +101,8 @@ func (s *server) getActivity(ctx context.Context, r *request) (any, error) {
 			entry.ID = int(shard.ID)
 			entry.Leader = leader.Name
 			entry.Time = s.node.Now().UTC()
-			entry.Silences = counts.GetSilences(now)
 			entry.MinuteLatency = counts.GetMinuteLatency(now).Buckets[:]
-			for _, gap := range counts.ListGaps(activity.FirstWindow, now) {
+			for _, gap := range counts.ListGaps(current.Gateways, activity.FirstWindow, now) {
 				entry.Gaps = append(entry.Gaps, [2]protocol.Window{gap.First, gap.Last})
 			}
 			for _, contract := range contracts {
@@ -146,36 +142,7 @@ func (s *server) getActivity(ctx context.Context, r *request) (any, error) {
 		})
 	}
 	calls.Wait()
-	activity.addInheritedGaps()
 	return activity, nil
-}
-
-// addInheritedGaps replaces each shard's Silences with the gaps that it inherits from other shards.
-func (a *Activity) addInheritedGaps() {
-	var firstShard stats.Silences
-	firstIndex := slices.IndexFunc(a.Shards, func(shard ShardActivity) bool { return shard.ID == 0 })
-	if firstIndex >= 0 {
-		firstShard = a.Shards[firstIndex].Silences
-	}
-	for index := range a.Shards {
-		shard := &a.Shards[index]
-		if firstIndex < 0 {
-			firstShard = shard.Silences.BuildWorstCase(a.LastWindow)
-		}
-		var gaps []coverage.Range
-		if shard.ID != 0 {
-			gaps = shard.Silences.ListInheritedGaps(firstShard, a.FirstWindow)
-		}
-		for other := range a.Shards {
-			gaps = append(gaps, shard.Silences.ListMissingGateways(a.Shards[other].Silences, a.FirstWindow)...)
-		}
-		for _, gap := range gaps {
-			shard.Gaps = append(shard.Gaps, [2]protocol.Window{gap.First, gap.Last})
-		}
-	}
-	for index := range a.Shards {
-		a.Shards[index].Silences = stats.Silences{}
-	}
 }
 
 func sumCounts(counts []uint64) (total uint64) {

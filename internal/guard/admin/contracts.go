@@ -23,6 +23,10 @@ type contractReport struct {
 	Misses     []string `json:",omitempty"`
 	// EndedCount is the weight of LastMinute.MeanLatencyMS.
 	EndedCount uint64
+	// LatestEndedWindow is the last one in which a conforming ticket ended. IdleMiss describes its misses, if the
+	// contract has been idle since.
+	LatestEndedWindow protocol.Window
+	IdleMiss          string `json:",omitempty"`
 }
 
 // add adds the counts of another shard that has owned the tenant.
@@ -30,6 +34,9 @@ func (r *contractReport) add(other *contractReport) {
 	r.LastWindow.add(&other.LastWindow)
 	r.Misses = append(r.Misses, other.Misses...)
 	r.EndedCount += other.EndedCount
+	if other.LatestEndedWindow > r.LatestEndedWindow {
+		r.LatestEndedWindow, r.IdleMiss = other.LatestEndedWindow, other.IdleMiss
+	}
 	minute, added := &r.LastMinute, &other.LastMinute
 	minute.add(&added.WindowCounts)
 	minute.Overdue += added.Overdue
@@ -50,17 +57,10 @@ func (c *WindowCounts) add(other *WindowCounts) {
 // lacksCounts reports whether a shard that has decided for the tenant in the last minute has incomplete counts.
 func lacksCounts(current *catalog.Catalog, tenant *catalog.Tenant, shardReports []replicaReport) bool {
 	return slices.ContainsFunc(current.ListOwners(tenant), func(owner catalog.Owner) bool {
-		isRecent := owner.State < catalog.OwnerSealed || owner.LastWindow > current.Time.Window()-stats.MinuteWindowCount
+		isRecent := owner.State < catalog.OwnerSealed ||
+			owner.LastWindow > current.Time.Window()-stats.CountingLag-stats.MinuteWindowCount
 		report := &shardReports[owner.Shard]
-		firstShard := shardReports[0].Silences
-		if !shardReports[0].HasCounts {
-			firstShard = report.Silences.BuildWorstCase(current.Time.Window())
-		}
-		hasOtherGateway := func(other replicaReport) bool {
-			return report.Silences.HasMissingGateway(other.Silences, current.Time.Window())
-		}
-		return isRecent && (!report.HasCounts || report.IsIncomplete || slices.ContainsFunc(shardReports, hasOtherGateway) ||
-			report.Silences.HasInheritedGap(firstShard, current.Time.Window()))
+		return isRecent && (!report.HasCounts || report.IsIncomplete)
 	})
 }
 
@@ -85,6 +85,7 @@ func buildContractReport(contract *stats.Contract) contractReport {
 			Incomplete:    minute.HasUnknownModel || minute.HasUnconfirmed || contract.HasUnknownOverdue,
 		},
 	}
+	report.LatestEndedWindow = contract.LatestEndedWindow
 	report.LastMinute.DeadlineMissed += contract.Overdue
 	if missedCount := contract.Recent.FloorMissed; missedCount > 0 {
 		report.Misses = append(report.Misses,
@@ -95,7 +96,11 @@ func buildContractReport(contract *stats.Contract) contractReport {
 			"it is unknown whether %d requests that got guard_unavailable in the last %d s missed the floor",
 			unknownCount, stats.HealthWindowCount))
 	}
-	if contract.IsMissingDeadlines() {
+	if contract.IsMissingDeadlines() && contract.IsIdle() {
+		report.IdleMiss = fmt.Sprintf("%d of its last %d conforming requests, at %s, were late or failed, "+
+			"and none has ended since", contract.LatestEnded.DeadlineMissed, contract.LatestEnded.Conforming,
+			contract.LatestEndedWindow.Start().UTC().Format(time.RFC3339))
+	} else if contract.IsMissingDeadlines() {
 		report.Misses = append(report.Misses, fmt.Sprintf(
 			"%d of %d conforming requests were late or failed in the last %d s, and %d more are open past their deadline",
 			contract.Recent.DeadlineMissed, contract.Recent.Conforming, stats.HealthWindowCount, contract.Overdue))
@@ -135,6 +140,8 @@ func listContracts(current *catalog.Catalog, shardReports []replicaReport) []Con
 		if shardReports[tenant.Shard].HasCounts {
 			report := reports[contractKey{contract.Tenant, contract.Model}]
 			report.LastMinute.Incomplete = report.LastMinute.Incomplete || lacksCounts(current, tenant, shardReports)
+			report.LastMinute.LastWindow = int64(shardReports[tenant.Shard].CountedWindow)
+			status.Warning = report.IdleMiss
 			status.LastWindow = &report.LastWindow
 			status.LastMinute = &report.LastMinute
 			status.Problem = strings.Join(report.Misses, "; ")
@@ -162,19 +169,34 @@ func listContracts(current *catalog.Catalog, shardReports []replicaReport) []Con
 	return contracts
 }
 
-func listContractProblems(contracts []ContractStatus) (problems []string) {
+func listContractProblems(contracts []ContractStatus) []string {
+	getProblem := func(contract *ContractStatus) string { return contract.Problem }
+	return listContractMessages(contracts, getProblem, "miss their floor or deadline")
+}
+
+func listContractWarnings(contracts []ContractStatus) []string {
+	getWarning := func(contract *ContractStatus) string { return contract.Warning }
+	return listContractMessages(contracts, getWarning, "are idle after a missed deadline")
+}
+
+// listContractMessages returns the first maxContractProblems messages, and the count of the others with summary.
+func listContractMessages(
+	contracts []ContractStatus,
+	getMessage func(*ContractStatus) string,
+	summary string,
+) (messages []string) {
 	omittedCount := 0
 	for _, contract := range contracts {
-		switch {
-		case contract.Problem == "":
-		case len(problems) < maxContractProblems:
-			problems = append(problems, fmt.Sprintf("contract %q: %s", contract.Tenant+"/"+contract.Model, contract.Problem))
+		switch message := getMessage(&contract); {
+		case message == "":
+		case len(messages) < maxContractProblems:
+			messages = append(messages, fmt.Sprintf("contract %q: %s", contract.Tenant+"/"+contract.Model, message))
 		default:
 			omittedCount++
 		}
 	}
 	if omittedCount > 0 {
-		problems = append(problems, fmt.Sprintf("%d more contracts miss their floor or deadline", omittedCount))
+		messages = append(messages, fmt.Sprintf("%d more contracts %s", omittedCount, summary))
 	}
-	return problems
+	return messages
 }

@@ -61,3 +61,12 @@ func listLearners(shardReports []replicaReport) []NodeHealth {
 	slices.SortFunc(learners, func(a, b NodeHealth) int { return compareNames(a.Name, b.Name) })
 	return learners
 }
+
+func listLearnerWarnings(learners []NodeHealth) (warnings []string) {
+	for _, learner := range learners {
+		if learner.State != NodeLive {
+			warnings = append(warnings, fmt.Sprintf("learner %s is %s: %s", learner.Name, learner.State, learner.Reason))
+		}
+	}
+	return warnings
+}

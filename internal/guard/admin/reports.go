@@ -8,7 +8,6 @@ import (
 
 	"github.com/floorguard/floorguard/internal/guard"
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
-	"github.com/floorguard/floorguard/internal/guard/stats"
 	learnerclient "github.com/floorguard/floorguard/internal/learner/client"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
@@ -42,7 +41,8 @@ type replicaReport struct {
 	Learners                []learnerclient.LinkState
 	Workers                 []dispatch.WorkerState
 	HasCounts, IsIncomplete bool
-	Silences                stats.Silences
+	CountedWindow           protocol.Window
+	SilentGateways          []protocol.Incarnation
 	// DrainedWorkers, in ascending order, are those that the leader knows to be drained.
 	DrainedWorkers []protocol.WorkerID
 	// Contracts omits those without a request and, in a summary, those without a miss.
@@ -125,9 +125,11 @@ func (s *server) addShardCounts(
 	report.Learners = s.node.ListLearners(shard)
 	report.HasCounts = true
 	report.Load = newShardLoad(counts.DecisionRates, s.node.GetShardUtilization(shard))
-	report.IsIncomplete, report.Silences = counts.IsIncomplete, counts.Silences
+	report.IsIncomplete, report.CountedWindow = counts.IsIncomplete, counts.CountedWindow
+	report.SilentGateways = counts.SilentGateways
 	for index := range counts.Contracts {
-		if contract := buildContractReport(&counts.Contracts[index]); !isSummary || len(contract.Misses) > 0 {
+		contract := buildContractReport(&counts.Contracts[index])
+		if !isSummary || len(contract.Misses) > 0 || contract.IdleMiss != "" {
 			report.Contracts = append(report.Contracts, contract)
 		}
 	}

@@ -83,6 +83,7 @@ func (s *server) buildRoutes() http.Handler {
 		"GET /v1/node":                      s.getNodeReport,
 		"POST " + applyPath:                 s.routeApply,
 		"PUT /v1/workers/{name}/drain":      s.routeChange(s.setWorkerDrained),
+		"POST " + retireGatewaysPath:        s.routeChange(s.retireGateways),
 		"POST /v1/members":                  s.routeChange(s.addMember),
 		"DELETE /v1/members/{name}":         s.routeChange(s.removeMember),
 		"POST /v1/shards":                   s.routeChange(s.addShard),

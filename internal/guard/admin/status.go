@@ -86,7 +86,8 @@ func buildStatus(
 		status.Members = append(status.Members, convertMember(current, member))
 	}
 	status.Models = listModels(current, isSummary)
-	status.Gateways = listGateways(reports[protocol.ControlGroup])
+	silentGateways := listSilentGateways(current, shardReports)
+	status.Gateways = addSilentGateways(listGateways(reports[protocol.ControlGroup]), silentGateways)
 	status.Learners = listLearners(shardReports)
 	status.Contracts = listContracts(current, shardReports)
 	addMemoryProblems(status.Contracts, current, reports[protocol.ControlGroup])
@@ -96,6 +97,8 @@ func buildStatus(
 	status.Problems = append(slices.Clone(status.ClusterProblems), listContractProblems(status.Contracts)...)
 	status.Warnings = append(listLoadWarnings(current, status.Shards), listGroupWarnings(current, reports)...)
 	status.Warnings = append(status.Warnings, listUnmergedShardWarnings(current)...)
+	status.Warnings = slices.Concat(status.Warnings, listGatewayWarnings(silentGateways),
+		listLearnerWarnings(status.Learners), listContractWarnings(status.Contracts))
 	if isSummary {
 		status.Gateways = []NodeHealth{}
 		status.Contracts = nil

@@ -1,14 +1,13 @@
 package admin
 
 import (
-	"math"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 
 	"github.com/floorguard/floorguard/internal/guard/stats"
+	learnerclient "github.com/floorguard/floorguard/internal/learner/client"
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/storage/audit/coverage"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/replication"
 	"github.com/floorguard/floorguard/internal/storage/replication/core"
@@ -75,53 +74,59 @@ func TestUnreportedAssignmentsAreNotZero(t *testing.T) {
 	assert.True(t, oldCatalog.Workers[0].AssignedIncomplete, "a leader that lacks the drain may still assign")
 }
 
-func TestNewShardLacksTheCountsOfASilentGateway(t *testing.T) {
-	firstShard := stats.Silences{FirstWindow: 1, Gaps: []coverage.Range{{First: 100, Last: 297}}}
-	newShard := stats.Silences{FirstWindow: 110}
-	current, tenant := &catalog.Catalog{Time: protocol.Window(300).Start()}, &catalog.Tenant{ID: 1, Shard: 1}
-	reports := []replicaReport{{HasCounts: true}, {HasCounts: true, Silences: newShard}}
-	assert.False(t, lacksCounts(current, tenant, reports))
-	reports[0].Silences = firstShard
-	assert.True(t, lacksCounts(current, tenant, reports))
-
-	activity := Activity{FirstWindow: 200, Shards: []ShardActivity{{ID: 1, Silences: newShard}, {Silences: firstShard}}}
-	activity.addInheritedGaps()
-	assert.Equal(t, []ShardActivity{{ID: 1, Gaps: [][2]protocol.Window{{200, 297}}}, {}}, activity.Shards)
+func TestSilentGatewayIsListedWithItsRemedy(t *testing.T) {
+	current := newTestCatalog(1, 2, 3)
+	current.Gateways = catalog.Gateways{{Incarnation: 1, Name: "live"}, {Incarnation: 2, Name: "killed"}}
+	assert.Empty(t, buildTestStatus(current, func(*replicaReport) {}).Warnings)
+	status := buildTestStatus(current, func(report *replicaReport) { report.SilentGateways = []protocol.Incarnation{2} })
+	assert.Regexp(t, "no counts: killed; .*floorguard gateway retire", status.Warnings[0])
+	assert.Equal(t, []string{"killed", NodeDown}, []string{status.Gateways[0].Name, status.Gateways[0].State})
 }
 
-func TestShardLacksTheCountsOfAGatewayThatReachedOnlyAnother(t *testing.T) {
-	common := coverage.Range{First: 1, Last: 297}
-	first := stats.Silences{FirstWindow: 1, Lifetimes: coverage.Lifetimes{1: common}}
-	second := stats.Silences{FirstWindow: 1, Lifetimes: coverage.Lifetimes{1: common, 2: {First: 190, Last: 250}}}
-	reports := []replicaReport{{HasCounts: true, Silences: first}, {HasCounts: true, Silences: second}}
-	isIncomplete := func(shard protocol.ShardID, now protocol.Window) bool {
-		return lacksCounts(&catalog.Catalog{Time: now.Start()}, &catalog.Tenant{ID: 1, Shard: shard}, reports)
+func TestOnlyAGatewayThatIsSilentOnAllShardsIsRetired(t *testing.T) {
+	current := &catalog.Catalog{Gateways: catalog.Gateways{
+		{Incarnation: 1, Name: "shared"},
+		{Incarnation: 2, Name: "shared"},
+		{Incarnation: 3, Name: "partitioned"},
+		{Incarnation: 4, Name: "stopped", Windows: protocol.WindowSpan{First: 1, Last: 2}},
+	}}
+	reports := []replicaReport{
+		{HasCounts: true, SilentGateways: []protocol.Incarnation{2, 3}},
+		{HasCounts: true, SilentGateways: []protocol.Incarnation{2}},
+		{},
 	}
-	assert.True(t, isIncomplete(0, 300))
-	assert.False(t, isIncomplete(1, 300))
-	assert.False(t, isIncomplete(0, 310), "the gateway stopped over a minute ago")
-
-	activity := Activity{FirstWindow: 200, Shards: []ShardActivity{{ID: 1, Silences: second}, {Silences: first}}}
-	activity.addInheritedGaps()
-	assert.Equal(t, []ShardActivity{{ID: 1}, {Gaps: [][2]protocol.Window{{200, 250}}}}, activity.Shards)
+	selectNames := func(names ...string) (catalog.Gateways, error) {
+		return selectGateways(current, listSilentGateways(current, reports), &RetireRequest{Names: names, All: names == nil})
+	}
+	for _, names := range [][]string{nil, {"shared", "stopped"}} {
+		selected, err := selectNames(names...)
+		assert.NoError(t, err)
+		assert.Equal(t, current.Gateways[1:2], selected)
+	}
+	_, err := selectNames("shared", "partitioned")
+	assert.ErrorContains(t, err, `"partitioned" has sent counts`)
+	_, err = selectNames("unknown")
+	assert.ErrorContains(t, err, "not registered")
 }
 
-func TestNewShardIsIncompleteWithoutTheCountsOfShard0(t *testing.T) {
-	const now protocol.Window = 10_000
-	current, tenant := &catalog.Catalog{Time: now.Start()}, &catalog.Tenant{ID: 1, Shard: 1}
-	for firstWindow, isIncomplete := range map[protocol.Window]bool{
-		math.MaxInt64: true, now - 70: true, now - 400: true, now - 700: false,
-	} {
-		silences := stats.Silences{FirstWindow: firstWindow}
-		reports := []replicaReport{{}, {HasCounts: true, Silences: silences}}
-		assert.Equal(t, isIncomplete, lacksCounts(current, tenant, reports), firstWindow)
+func TestIdleContractWithAMissIsAWarning(t *testing.T) {
+	current := newTestCatalog(1, 2, 3).Apply(&catalog.Change{
+		Tenants: []catalog.Tenant{{ID: 1, Name: "acme"}}, Models: []catalog.Model{{ID: 1, Name: "sim"}},
+		PlansVersion: 1, Plans: catalog.Plans{{Contracts: []catalog.Contract{{Tenant: 1, Model: 1}}}},
+	})
+	status := buildTestStatus(current, func(report *replicaReport) {
+		report.Contracts = []contractReport{buildContractReport(&stats.Contract{
+			Tenant: 1, Model: 1, LatestEndedWindow: 60, LatestEnded: stats.ContractTotals{Conforming: 2, DeadlineMissed: 1},
+		})}
+	})
+	assert.Empty(t, status.Contracts[0].Problem)
+	assert.Equal(t, []string{`contract "acme/sim": 1 of its last 2 conforming requests, at 1970-01-01T00:01:00Z, ` +
+		"were late or failed, and none has ended since"}, status.Warnings)
+}
 
-		activity := Activity{FirstWindow: now - 59, LastWindow: now, Shards: []ShardActivity{{ID: 1, Silences: silences}}}
-		activity.addInheritedGaps()
-		var expected [][2]protocol.Window
-		if isIncomplete {
-			expected = [][2]protocol.Window{{now - 59, now}}
-		}
-		assert.Equal(t, expected, activity.Shards[0].Gaps, firstWindow)
-	}
+func TestDeadLearnerIsAWarning(t *testing.T) {
+	status := buildTestStatus(newTestCatalog(1, 2, 3), func(report *replicaReport) {
+		report.Learners = []learnerclient.LinkState{{Address: "a:1"}, {Address: "b:1", IsConnected: true}}
+	})
+	assert.Equal(t, []string{"learner a:1 is down: unreachable from shard-0"}, status.Warnings)
 }

@@ -28,8 +28,7 @@ type Status struct {
 	// Tenants names every tenant.
 	Tenants    []string          `json:"tenants"`
 	Placements []TenantPlacement `json:"placements"`
-	// Warnings describes each shard that is near its limit, a move that has stalled, a group with one voter in a
-	// cluster that is too small for three, and audit history that no live replica has. No restart makes these worse.
+	// Warnings describes what needs attention but fails no check, since no restart makes it worse.
 	Warnings []string `json:"warnings"`
 }
 
@@ -136,15 +135,19 @@ type ContractStatus struct {
 	Reason string `json:"reason,omitempty"`
 	// Problem says how the contract misses its floor or its deadline now.
 	Problem string `json:"problem,omitempty"`
+	// Warning is set while the contract is idle and its last conforming requests missed the deadline.
+	Warning string `json:"warning,omitempty"`
 	// LastWindow is the last window that healthy gateways have counted.
 	// It and LastMinute are null if the shard's leader did not answer.
 	LastWindow *WindowCounts `json:"last_window"`
 	LastMinute *MinuteCounts `json:"last_minute"`
 }
 
-// MinuteCounts are a contract's requests in the last 60 windows, the open one included.
+// MinuteCounts are a contract's requests in 60 windows. The arrivals end with LastWindow, the last one whose
+// refusals the gateways have reported; DeadlineMissed and the latencies end with the open window.
 type MinuteCounts struct {
 	WindowCounts
+	LastWindow int64 `json:"last_window"`
 	// Overdue is the part of DeadlineMissed that is still open.
 	Overdue uint64 `json:"overdue,omitzero"`
 	// The latencies are of the assured tickets that ended, and are omitted without one. The maximum includes Overdue.

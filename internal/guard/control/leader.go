@@ -37,6 +37,7 @@ type Leader struct {
 	workers      workerTracker
 	reports      map[protocol.ShardID]shardReport
 	created      []protocol.ShardReport
+	gateways     []protocol.GatewayRegistration // for the next step
 	urgent       bool
 }
 
@@ -127,6 +128,7 @@ func (l *Leader) Step(
 	l.confirmTenantIDs(&change)
 	l.confirmCreatedShards(&change)
 	l.updateWorkers(&change)
+	l.updateGateways(&change)
 	l.updateOwnerships(&change)
 	l.updateReservations(&change, leaseLimits)
 	l.updateAllotments(&change)

@@ -156,7 +156,7 @@ func (s *Server[C]) handleRelayedFrame(from *Connection[C], payload []byte) erro
 		return HandleMessage(relayed.Payload, func(message *RaftMessage) {
 			s.process.DeliverRelayedRaftMessage(relayed.From, message)
 		})
-	case relayed.Frame == protocol.FrameShardReport:
+	case relayed.Frame == protocol.FrameShardReport, relayed.Frame == protocol.FrameGatewayRegistration:
 		return s.RouteFrame(relayed.From, relayed.Frame, relayed.Payload)
 	}
 	return nil

@@ -49,6 +49,7 @@ type Process interface {
 	// Each Deliver method reports whether the process leads the message's group, and so took it.
 	DeliverHeartbeats(via protocol.MemberID, heartbeats *protocol.Heartbeats) bool
 	DeliverShardReport(report *protocol.ShardReport) bool
+	DeliverGatewayRegistration(registration *protocol.GatewayRegistration) bool
 	DeliverStopReply(reply *protocol.StopReply) bool
 }
 
@@ -74,6 +75,12 @@ func (r *Router) RouteFrame(via protocol.MemberID, frame protocol.Frame, payload
 		return HandleMessage(payload, func(heartbeats *protocol.Heartbeats) {
 			if !r.Process.DeliverHeartbeats(via, heartbeats) && via == r.Self {
 				r.relayToLeader(protocol.ControlGroup, frame, transport.Raw(payload))
+			}
+		})
+	case protocol.FrameGatewayRegistration:
+		return HandleMessage(payload, func(registration *protocol.GatewayRegistration) {
+			if !r.Process.DeliverGatewayRegistration(registration) && via == r.Self {
+				r.relayToControlLeader(frame, registration)
 			}
 		})
 	case protocol.FrameLeases:
@@ -193,8 +200,13 @@ func (r *Router) RouteLeases(via protocol.MemberID, leases *protocol.Leases) {
 
 // RouteShardReport routes a local replica's report to the control leader.
 func (r *Router) RouteShardReport(report *protocol.ShardReport) {
-	if !r.Process.DeliverShardReport(report) &&
-		!r.sendThroughRelay(r.Process.GetLeader(protocol.ControlGroup), protocol.FrameShardReport, report) {
-		r.relayToLeader(protocol.ControlGroup, protocol.FrameShardReport, report)
+	if !r.Process.DeliverShardReport(report) {
+		r.relayToControlLeader(protocol.FrameShardReport, report)
+	}
+}
+
+func (r *Router) relayToControlLeader(frame protocol.Frame, message codec.Codable) {
+	if !r.sendThroughRelay(r.Process.GetLeader(protocol.ControlGroup), frame, message) {
+		r.relayToLeader(protocol.ControlGroup, frame, message)
 	}
 }

@@ -21,6 +21,7 @@ var allowedFrames = map[pki.Role][]protocol.Frame{
 		protocol.FramePing,
 		protocol.FrameSubscribe,
 		protocol.FrameUnsubscribe,
+		protocol.FrameGatewayRegistration,
 	},
 	pki.RoleWorker: {protocol.FrameHeartbeats, protocol.FramePing, protocol.FrameStopReply, protocol.FrameDialRequest},
 	pki.RoleGuard: {
@@ -33,6 +34,7 @@ var allowedFrames = map[pki.Role][]protocol.Frame{
 		protocol.FramePing,
 		protocol.FrameSubscribe,
 		protocol.FrameShardReport,
+		protocol.FrameGatewayRegistration,
 		protocol.FrameStop,
 		protocol.FrameStopReply,
 	},

@@ -63,6 +63,9 @@ type account struct {
 	totals ContractTotals
 	// windows holds window w at index w % WindowCount.
 	windows [WindowCount]Window
+	// latestEnded has the conforming tickets of latestEndedWindow, the last window in which any ended.
+	latestEnded       ContractTotals
+	latestEndedWindow protocol.Window
 }
 
 // Totals are the counts of one replica since its process started.
@@ -103,8 +106,6 @@ type Collector struct {
 	plans catalog.Plans
 	// firstWindow is the first one whose records were all applied here, and not restored from a snapshot.
 	firstWindow protocol.Window
-	// firstRecordWindow is that of the first record that Apply got.
-	firstRecordWindow protocol.Window
 	// restoredAt is the time of that snapshot, which lacks lateStreams.
 	restoredAt protocol.Time
 	coverage   *coverage.Tracker
@@ -127,15 +128,12 @@ func (c *Collector) Reset(state *ledger.Ledger) {
 	c.restoredAt = state.Time
 	c.coverage = coverage.NewTracker()
 	for gateway := range state.GetGateways() {
-		c.coverage.RestoreGateway(gateway.Incarnation, gateway.LastSeen.Window(), gateway.CountedThrough, gateway.IsFinal)
+		c.coverage.RestoreGateway(gateway.Incarnation, gateway.LastSeen.Window(), gateway.CountedThrough)
 	}
 }
 
 // Apply applies a record to state and, unless it is void, counts it.
 func (c *Collector) Apply(state *ledger.Ledger, next record.Record) error {
-	if c.firstRecordWindow == 0 {
-		c.firstRecordWindow = state.Time.Window()
-	}
 	var closing ledger.Ticket
 	if outcome, isOutcome := next.(*record.Outcome); isOutcome {
 		if ticket := state.FindTicket(outcome.Ticket); ticket != nil {
@@ -252,6 +250,11 @@ func getFirstOpenWindow(state *ledger.Ledger) protocol.Window {
 }
 
 func (c *Collector) addTotals(state *ledger.Ledger, owner *account, added ContractTotals) {
+	if now := state.Time.Window(); added.Conforming > 0 && now != owner.latestEndedWindow {
+		owner.latestEnded, owner.latestEndedWindow = ContractTotals{}, now
+	}
+	owner.latestEnded.Conforming += added.Conforming
+	owner.latestEnded.DeadlineMissed += added.DeadlineMissed
 	if state.Time >= c.StartTime {
 		owner.totals.Conforming += added.Conforming
 		owner.totals.DeadlineMissed += added.DeadlineMissed

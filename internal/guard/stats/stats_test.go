@@ -11,7 +11,6 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/record"
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
 	"github.com/floorguard/floorguard/internal/trusted/ledger"
 )
 
@@ -27,14 +26,21 @@ type replica struct {
 	counts       stats.Collector
 	state        *ledger.Ledger
 	now          protocol.Time
+	gateways     catalog.Gateways
 	firstPending protocol.Window // the first window that the gateway has not counted
 }
 
 func newReplica(t *testing.T) *replica {
 	r := &replica{T: t, state: ledger.New(), now: start.Start(), firstPending: start}
+	r.register(1, protocol.WindowSpan{First: start})
 	r.counts.Reset(r.state)
 	r.setFloor(start, floorRPS)
 	return r
+}
+
+// register must be called in ascending order of id.
+func (r *replica) register(id protocol.Incarnation, windows protocol.WindowSpan) {
+	r.gateways = append(r.gateways, protocol.GatewayRegistration{Incarnation: id, Windows: windows})
 }
 
 func (r *replica) apply(records ...record.Record) {
@@ -78,7 +84,9 @@ func (r *replica) endTicket(id protocol.DecisionID, outcome protocol.Outcome) {
 	r.apply(&record.Outcome{Ticket: id, Outcome: outcome})
 }
 
-func (r *replica) summarize() *stats.Summary { return r.counts.Summarize(r.state, r.now.Window()) }
+func (r *replica) summarize() *stats.Summary {
+	return r.counts.Summarize(r.state, r.gateways, r.now.Window())
+}
 
 func (r *replica) getContract() *stats.Contract { return &r.summarize().Contracts[0] }
 
@@ -108,9 +116,10 @@ func TestRequestOfAnyLengthIsLateWhileOpenAndAfterItEnds(t *testing.T) {
 		require.EqualValues(t, 1, contract.LastMinute.DeadlineMissed)
 		require.Equal(t, length, contract.LastMinute.GetMeanLatency())
 		require.True(t, contract.IsMissingDeadlines())
+		require.False(t, contract.IsIdle())
 
 		r.advance(stats.HealthWindowCount * time.Second)
-		require.False(t, r.getContract().IsMissingDeadlines())
+		require.True(t, r.getContract().IsIdle())
 		require.EqualValues(t, 1, r.getContract().LastMinute.DeadlineMissed)
 		r.advance(time.Minute)
 		require.Zero(t, r.getContract().LastMinute)
@@ -291,18 +300,34 @@ func TestLateResponseOfATimelyOutcomeMissesTheDeadline(t *testing.T) {
 }
 
 func TestContractThatMissesEveryDeadlineIsNeverHealthy(t *testing.T) {
-	const reason = "the contract is healthy between its misses"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		r := newReplica(t)
-		for range 3 {
-			id := r.startTicket(false)
-			r.advance(deadline + time.Second)
-			r.endTicket(id, protocol.Outcome{})
-			require.True(t, r.getContract().IsMissingDeadlines())
-			r.advance(15 * time.Second)
-			require.True(t, r.getContract().IsMissingDeadlines(), reason)
+	r := newReplica(t)
+	for _, idleTime := range []time.Duration{15 * time.Second, 15 * time.Second, time.Hour} {
+		id := r.startTicket(false)
+		r.advance(deadline + time.Second)
+		r.endTicket(id, protocol.Outcome{})
+		require.True(t, r.getContract().IsMissingDeadlines())
+		r.advance(idleTime)
+		require.True(t, r.getContract().IsMissingDeadlines())
+	}
+	r.endTicket(r.startTicket(false), protocol.Outcome{})
+	require.False(t, r.getContract().IsMissingDeadlines())
+	r.advance(15 * time.Second)
+	require.False(t, r.getContract().IsMissingDeadlines())
+}
+
+func TestLastMinuteHasOnlyWindowsThatGatewaysHaveCounted(t *testing.T) {
+	r := newReplica(t)
+	for range 100 { // Each window has one ticket, and two sheds that are logged two windows later.
+		r.endTicket(r.startTicket(false), protocol.Outcome{})
+		r.now = r.now.Add(time.Second)
+		if window := r.now.Window() - 2; window >= start {
+			r.apply(&record.Counts{Counts: protocol.Counts{
+				From: window, Through: window, Shed: []protocol.Shed{newShed(window, 1, 2)},
+			}})
 		}
-	})
+	}
+	require.False(t, r.summarize().IsIncomplete)
+	require.EqualValues(t, 3*stats.MinuteWindowCount, r.getContract().LastMinute.Offered)
 }
 
 func TestRequestsBeforeTheProcessStartAreInNoCounter(t *testing.T) {
@@ -348,23 +373,38 @@ func TestShedInAWindowOfAnotherShardIsNoMissedFloor(t *testing.T) {
 	}
 }
 
-func TestNewShardInheritsOnlyAnEarlierSilence(t *testing.T) {
-	r := newReplica(t)
-	r.advance(20 * time.Second)
-	earlyShard, newShard := stats.Silences{FirstWindow: start + 5}, stats.Silences{FirstWindow: start + 25}
-	hasGap := func(shard stats.Silences, offset protocol.Window) bool {
-		return shard.HasInheritedGap(r.counts.GetSilences(start+offset), start+offset)
+func TestGatewayIsExpectedUntilItsRegistrationIsClosed(t *testing.T) {
+	for _, hasReachedShard := range []bool{false, true} {
+		r := newReplica(t)
+		r.register(2, protocol.WindowSpan{First: start})
+		if hasReachedShard {
+			r.apply(&record.Gateway{Incarnation: 2}, &record.Counts{Counts: protocol.Counts{From: start, Through: start}})
+		}
+		r.advance(stats.CountingLag * time.Second)
+		require.Equal(t, !hasReachedShard, r.summarize().IsIncomplete)
+		require.Empty(t, r.summarize().SilentGateways)
+		for _, silence := range []time.Duration{5 * time.Second, 10 * time.Minute, 48 * time.Hour} {
+			r.advance(silence)
+			require.True(t, r.summarize().IsIncomplete)
+			require.Equal(t, []protocol.Incarnation{2}, r.summarize().SilentGateways)
+		}
+		r.gateways[1].Windows.Last = r.now.Window()
+		require.Empty(t, r.summarize().SilentGateways)
+		r.advance(stats.MinuteWindowCount * time.Second)
+		require.True(t, r.summarize().IsIncomplete)
+		r.advance(time.Second)
+		require.False(t, r.summarize().IsIncomplete)
 	}
-	require.False(t, hasGap(newShard, 21), "the gateway's counts are not yet due")
-	require.True(t, hasGap(newShard, 200))
-	require.False(t, hasGap(earlyShard, 200), "the shard has the gateway's records")
-	require.False(t, hasGap(newShard, 400))
 }
 
 func TestSnapshotKeepsAGatewaysOrderlyShutdown(t *testing.T) {
 	for _, isFinal := range []bool{false, true} {
 		r := newReplica(t)
-		r.apply(&record.Gateway{Incarnation: protocol.Incarnation(2).WithNameTag("stopped")},
+		r.register(2, protocol.WindowSpan{First: start})
+		if isFinal {
+			r.gateways[1].Windows.Last = start
+		}
+		r.apply(&record.Gateway{Incarnation: 2},
 			&record.Counts{Counts: protocol.Counts{From: start, Through: start, Final: isFinal}})
 		for range 2 {
 			r.advance(5 * time.Second)

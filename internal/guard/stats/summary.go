@@ -5,16 +5,19 @@ import (
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/audit/coverage"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/trusted/ledger"
 )
 
 const (
-	// MinuteWindowCount is the length of Contract.LastMinute, with the open window.
+	// MinuteWindowCount is the length of Contract.LastMinute.
 	MinuteWindowCount = 60
 	// HealthWindowCount is that of Contract.Recent. It is short, so that a contract is healthy soon after its misses stop.
 	HealthWindowCount = 10
 	// CountingLag is the age in windows by which a healthy gateway's counts of a window are logged.
 	CountingLag = 3
+	// silenceWindowCount is the age of a gateway's last counts at which it is one of Summary.SilentGateways.
+	silenceWindowCount = 5
 	// maxMissRatio is the part of conforming requests that P7 allows to miss the deadline.
 	maxMissRatio = 0.001
 )
@@ -22,11 +25,14 @@ const (
 // Summary is a copy of one replica's counts at one time.
 type Summary struct {
 	Totals
+	// CountedWindow is the last one that all gateways have counted, or that a healthy gateway would have.
+	CountedWindow protocol.Window
 	// Contracts omits those without a request.
 	Contracts []Contract
 	// IsIncomplete is set if the last minute lacks a gateway's counts, or began before this replica's snapshot.
 	IsIncomplete bool
-	Silences     Silences
+	// SilentGateways are the open registrations whose counts have stopped.
+	SilentGateways []protocol.Incarnation
 	// DecisionRates has the recent decisions per second of each tenant that had any.
 	DecisionRates map[protocol.TenantID]float64
 }
@@ -37,8 +43,12 @@ type Contract struct {
 	Model  protocol.ModelID
 	// Totals omits the missed floors of the windows that may still get an admission.
 	Totals ContractTotals
-	// LastWindow is the last one that healthy gateways have counted.
+	// LastWindow is the last one that healthy gateways have counted. The arrivals in LastMinute end with
+	// Summary.CountedWindow; its outcomes, and Recent, end with the open window.
 	LastWindow, Recent, LastMinute Counts
+	// LatestEnded has the conforming tickets of LatestEndedWindow, the last window in which any ended.
+	LatestEnded       ContractTotals
+	LatestEndedWindow protocol.Window
 	// Overdue counts the open conforming tickets that have missed their deadline, and OverdueAge is the oldest's age.
 	Overdue    uint64
 	OverdueAge time.Duration
@@ -46,41 +56,61 @@ type Contract struct {
 	HasUnknownOverdue bool
 }
 
+// IsIdle reports whether Recent and Overdue have no conforming ticket, and so show nothing about the deadline.
+func (c *Contract) IsIdle() bool { return c.Recent.Conforming+c.Recent.DeadlineMissed+c.Overdue == 0 }
+
 // IsMissingDeadlines reports whether more of the recent and overdue tickets missed their deadline than P7 allows.
+// For an idle contract it considers LatestEnded.
 func (c *Contract) IsMissingDeadlines() bool {
-	return float64(c.Recent.DeadlineMissed+c.Overdue) > maxMissRatio*float64(c.Recent.Conforming+c.Overdue)
+	missedCount, conformingCount := c.Recent.DeadlineMissed+c.Overdue, c.Recent.Conforming+c.Overdue
+	if c.IsIdle() {
+		missedCount, conformingCount = c.LatestEnded.DeadlineMissed, c.LatestEnded.Conforming
+	}
+	return float64(missedCount) > maxMissRatio*float64(conformingCount)
 }
 
 // GetMeanLatency returns the mean latency of the Ended tickets, or 0 without one.
 func (c *Counts) GetMeanLatency() time.Duration { return c.LatencySum / time.Duration(max(c.Ended, 1)) }
 
-func (c *Counts) add(other *Counts) {
+func (c *Counts) addArrivals(other *Counts) {
 	c.Offered += other.Offered
 	c.Assured += other.Assured
 	c.BestEffort += other.BestEffort
 	c.FloorMissed += other.FloorMissed
 	c.FloorUnknown += other.FloorUnknown
 	c.HasUnconfirmed = c.HasUnconfirmed || other.HasUnconfirmed
+	c.HasUnknownModel = c.HasUnknownModel || other.HasUnknownModel
+}
+
+func (c *Counts) addOutcomes(other *Counts) {
 	c.Ended += other.Ended
 	c.LatencySum += other.LatencySum
 	c.LatencyMax = max(c.LatencyMax, other.LatencyMax)
 	c.Conforming += other.Conforming
 	c.DeadlineMissed += other.DeadlineMissed
-	c.HasUnknownModel = c.HasUnknownModel || other.HasUnknownModel
+	c.HasUnconfirmed = c.HasUnconfirmed || other.HasUnconfirmed
 }
 
 // Summarize returns the counts while window now is open. state is the ledger that Apply gets.
-func (c *Collector) Summarize(state *ledger.Ledger, now protocol.Window) *Summary {
-	first := now - MinuteWindowCount + 1
-	summary := &Summary{Totals: c.Totals, IsIncomplete: len(c.ListGaps(first, now)) > 0}
-	summary.Silences = c.GetSilences(now)
+func (c *Collector) Summarize(state *ledger.Ledger, gateways catalog.Gateways, now protocol.Window) *Summary {
+	summary := &Summary{Totals: c.Totals, CountedWindow: now - 1}
+	for _, gap := range c.coverage.ListGaps(coverage.Range{First: now - CountingLag + 1, Last: now - 1}, gateways) {
+		summary.CountedWindow = min(summary.CountedWindow, gap.First-1)
+	}
+	summary.IsIncomplete = len(c.ListGaps(gateways, summary.CountedWindow-MinuteWindowCount+1, now)) > 0
+	for _, gateway := range gateways {
+		expected := now - silenceWindowCount
+		if gateway.IsOpen() && gateway.Windows.First <= expected && !c.coverage.HasCounted(gateway.Incarnation, expected) {
+			summary.SilentGateways = append(summary.SilentGateways, gateway.Incarnation)
+		}
+	}
 	summary.DecisionRates = c.rates.getRates(state, max(state.Time, now.Start()))
 	contracts := make([]Contract, len(state.GetAccounts()))
 	c.countOpenTickets(state, contracts)
 	for index, owner := range c.accounts {
 		if owner != nil {
 			contracts[index].Totals = owner.getSettledTotals(state)
-			owner.sumWindows(now, &contracts[index])
+			owner.sumWindows(now, summary.CountedWindow, &contracts[index])
 		}
 	}
 	summary.Contracts = contracts[:0]
@@ -116,15 +146,22 @@ func (a *account) getSettledTotals(state *ledger.Ledger) ContractTotals {
 	return totals
 }
 
-func (a *account) sumWindows(now protocol.Window, target *Contract) {
-	for age := range protocol.Window(MinuteWindowCount) {
+func (a *account) sumWindows(now, counted protocol.Window, target *Contract) {
+	target.LatestEnded, target.LatestEndedWindow = a.latestEnded, a.latestEndedWindow
+	for age := range protocol.Window(CountingLag + MinuteWindowCount) {
 		counts := &a.windows[uint64(now-age)%WindowCount]
 		if counts.Window != now-age {
 			continue
 		}
-		target.LastMinute.add(&counts.Counts)
+		if counts.Window <= counted && counts.Window > counted-MinuteWindowCount {
+			target.LastMinute.addArrivals(&counts.Counts)
+		}
+		if age < MinuteWindowCount {
+			target.LastMinute.addOutcomes(&counts.Counts)
+		}
 		if age < HealthWindowCount {
-			target.Recent.add(&counts.Counts)
+			target.Recent.addArrivals(&counts.Counts)
+			target.Recent.addOutcomes(&counts.Counts)
 		}
 		if age == CountingLag {
 			target.LastWindow = counts.Counts
@@ -155,12 +192,16 @@ func (c *Collector) countOpenTickets(state *ledger.Ledger, contracts []Contract)
 
 // ListGaps returns the ranges of windows from first on, possibly overlapping, whose counts are missing or too low.
 // The windows that healthy gateways have yet to count while window now is open are no gap.
-func (c *Collector) ListGaps(first, now protocol.Window) []coverage.Range {
-	gaps := c.coverage.ListGaps(coverage.Range{First: max(first, c.coverage.GetFirstWindow()), Last: now - CountingLag})
+func (c *Collector) ListGaps(gateways catalog.Gateways, first, now protocol.Window) []coverage.Range {
+	start := c.coverage.GetFirstWindow() // Before its first gateway, the cluster had no request.
+	for index := range gateways {
+		start = min(start, gateways[index].Windows.First)
+	}
+	gaps := c.coverage.ListGaps(coverage.Range{First: max(first, start), Last: now - CountingLag}, gateways)
 	if first < c.firstWindow {
 		gaps = append(gaps, coverage.Range{First: first, Last: c.firstWindow - 1})
 	}
-	return gaps
+	return coverage.MergeRanges(gaps)
 }
 
 // ListWindows returns a contract's windows from first to last in which a request arrived or ended.

@@ -29,3 +29,29 @@ func (p *GatewayProfile) Code(c *codec.Coder) {
 	codec.Int(c, &p.Memory.PoolBytes)
 	codec.String(c, &p.GatewayName)
 }
+
+// GatewayRegistration states the windows in which one gateway process may answer tenants. Every shard expects its
+// Counts for each of them. It is the payload of FrameGatewayRegistration, and part of the catalog's format.
+type GatewayRegistration struct {
+	Incarnation Incarnation
+	Name        string
+	// Endpoint is the host name and the address of the tenant API, or "" until the gateway listens.
+	Endpoint string
+	// Windows.Last is 0 while the gateway may be running.
+	Windows WindowSpan
+	// IsFinal is set if the gateway itself has set Windows.Last, at its shutdown.
+	IsFinal bool
+}
+
+// IsOpen reports whether the gateway may still be running.
+func (r *GatewayRegistration) IsOpen() bool { return r.Windows.Last == 0 }
+
+// Code implements codec.Codable.
+func (r *GatewayRegistration) Code(c *codec.Coder) {
+	codec.Fixed64(c, &r.Incarnation)
+	codec.String(c, &r.Name)
+	codec.String(c, &r.Endpoint)
+	codec.Int(c, &r.Windows.First)
+	codec.Int(c, &r.Windows.Last)
+	codec.Flags(c, &r.IsFinal)
+}

@@ -39,6 +39,8 @@ const (
 	FrameGuardList       // GuardList: from a guard to a worker, at first and after each change
 	FrameBodyBlock       // BodyBlock
 	FrameBodyAck         // empty: the answer to a BodyBlock
+	// FrameGatewayRegistration goes from a gateway to any guard, which relays it to the control leader.
+	FrameGatewayRegistration
 	FrameRelayed         // routing.RelayedFrame: between two guards, through a third
 	FrameRedirectRequest // RedirectRequest
 	FrameRedirectReply   // RedirectReply

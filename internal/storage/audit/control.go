@@ -113,8 +113,10 @@ func decodeChanges(entries []wal.Entry, applied uint64) ([]controlChange, error)
 			change.Workers[index].Predecessors = nil // Only gateways need them, and each registration repeats the list.
 		}
 		if position == len(entries)-1 || change.PlansVersion != 0 || change.Restore.Epoch != 0 ||
+			change.GatewayRegistryStart != 0 ||
 			len(change.Settings)+len(change.Members)+len(change.Shards)+len(change.Tenants)+
-				len(change.Models)+len(change.Keys)+len(change.Workers)+len(change.RemovedWorkers) > 0 {
+				len(change.Models)+len(change.Keys)+len(change.Workers)+len(change.RemovedWorkers)+
+				len(change.Gateways) > 0 {
 			changes, change = append(changes, controlChange{entry.Index, change}), new(catalog.Change)
 		}
 	}

@@ -41,8 +41,6 @@ type Source interface {
 	Verify(ctx context.Context, group uint32) ([]Verification, error)
 	// ReadPrunedTickets returns those of a shard. It omits what it cannot read.
 	ReadPrunedTickets(ctx context.Context, group uint32) PrunedTickets
-	// ReadPrunedGateways returns those of each copy of a shard. It omits what it cannot read.
-	ReadPrunedGateways(ctx context.Context, group uint32) []PrunedGateways
 }
 
 // Log is a fixed prefix of every group's history.

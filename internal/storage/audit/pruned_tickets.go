@@ -3,14 +3,12 @@ package audit
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"maps"
 	"os"
 	"path/filepath"
 
 	"github.com/floorguard/floorguard/internal/base/atomicfile"
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/storage/audit/coverage"
 	"github.com/floorguard/floorguard/internal/storage/record"
 	"github.com/floorguard/floorguard/internal/storage/wal"
 )
@@ -37,8 +35,7 @@ func (d Directories) ReadPrunedTickets(_ context.Context, group uint32) PrunedTi
 	return tickets
 }
 
-// pruneShard is wal.Prune, followed by an update of the shard's PrunedTickets and PrunedGateways from the
-// archive's copies.
+// pruneShard is wal.Prune, followed by an update of the shard's PrunedTickets from the archive's copies.
 func pruneShard(
 	ctx context.Context,
 	dataDirectory, archiveDirectory string,
@@ -59,23 +56,15 @@ func pruneShard(
 		segments := convertSegments(archive.Segments)
 		segments = segments[findSegment(segments, before.Start.Index+1):findSegment(segments, after.Start.Index+1)]
 		tickets := Directories{dataDirectory}.ReadPrunedTickets(ctx, group)
-		gateways := &gatewayRecords{tracker: coverage.NewTracker()}
-		if err = tickets.applySegments(ctx, group, segments, gateways); err == nil {
-			err = errors.Join(writeFile(filepath.Join(path, prunedTicketsName), after.Start.Index, tickets),
-				extendPrunedGateways(ctx, path, segments, gateways.tracker, writeFile))
+		if err = tickets.applySegments(ctx, group, segments); err == nil {
+			err = writeFile(filepath.Join(path, prunedTicketsName), after.Start.Index, tickets)
 		}
 	}
 	return removedCount, err
 }
 
-func (p PrunedTickets) applySegments(
-	ctx context.Context,
-	group uint32,
-	segments []Segment,
-	gateways *gatewayRecords,
-) error {
+func (p PrunedTickets) applySegments(ctx context.Context, group uint32, segments []Segment) error {
 	s := &scan{filter: filter{from: minTime, to: maxTime}, onEntry: func(*entry) {}}
-	var emptyRange filter
 	var decoder record.Decoder
 	var events []event
 	for entries, err := range readSegments(ctx, segments, 1) {
@@ -91,7 +80,6 @@ func (p PrunedTickets) applySegments(
 				return err
 			}
 			for index := range events {
-				gateways.addEvent(&events[index], source.header.Time.Window(), &emptyRange)
 				switch next := &events[index]; next.kind {
 				case eventAdmit:
 					p[next.id] = next.tenant

@@ -16,6 +16,9 @@ import (
 // maxReportRows bounds the memory of a report.
 const maxReportRows = 5_000_000
 
+// retainedWindowCount is the least age at which a report releases a window's admissions.
+const retainedWindowCount protocol.Window = 600
+
 // Counts are the requests of one contract in some windows.
 type Counts struct {
 	// Offered is Admitted + Refused + Shed. Refused was decided by the guard, Shed by a gateway alone.
@@ -123,6 +126,8 @@ type reportBuilder struct {
 	windows    map[windowKey]*windowState
 	rows       map[windowKey]*ReportRow
 	coverage   map[uint32]*coverage.Tracker // by group
+	// inferredGaps has those of unregistered gateways, by group.
+	inferredGaps map[uint32][]coverage.Range
 	// lastIndexes has the index of the last scanned entry, by group.
 	lastIndexes []uint64
 	// releasedBelow is the window below which states were last released.
@@ -139,7 +144,10 @@ func (l *Log) ComputeReport(ctx context.Context, query Query) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.start -= coverage.MaxSilentWindows.Start() // A gateway that fell silent before the range affects it.
+	hasUnregisteredGateways := s.from.Window() <= l.control.getUnregisteredPeriod().Last
+	if hasUnregisteredGateways {
+		s.start -= coverage.MaxSilentWindows.Start() // A gateway that fell silent before the range affects it.
+	}
 	b := &reportBuilder{
 		scan:        s,
 		interval:    protocol.Window(interval / time.Second),
@@ -160,11 +168,10 @@ func (l *Log) ComputeReport(ctx context.Context, query Query) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := b.completeCoverage(ctx); err != nil {
-		return nil, err
-	}
-	if err := b.addGatewaysOfOtherShards(ctx); err != nil {
-		return nil, err
+	if hasUnregisteredGateways {
+		if err := b.inferGaps(ctx); err != nil {
+			return nil, err
+		}
 	}
 	b.addOpenTickets()
 	b.markIncomplete()
@@ -420,8 +427,8 @@ func (b *reportBuilder) addOpenTickets() {
 
 // finishChunk releases old window states, and reports whether counts of the range are still expected.
 func (b *reportBuilder) finishChunk(now protocol.Time) bool {
-	limit := min(now, b.to).Window() - 2*coverage.MaxSilentWindows
-	if limit > b.releasedBelow+coverage.MaxSilentWindows {
+	limit := min(now, b.to).Window() - retainedWindowCount
+	if limit > b.releasedBelow+retainedWindowCount/2 {
 		maps.DeleteFunc(b.windows, func(key windowKey, _ *windowState) bool { return key.window < limit })
 		b.releasedBelow = limit
 	}
@@ -437,11 +444,11 @@ func (b *reportBuilder) markIncomplete() {
 	history := b.log.control
 	first := max(b.from+1e6-1, history.firstTime).Window()
 	last := min(b.to-1, history.lastTime).Window()
-	gaps := map[uint32][]coverage.Range{}
+	gaps, registrations := map[uint32][]coverage.Range{}, history.listGatewayRegistrations()
 	for group, shard := range b.coverage {
-		gaps[group] = shard.ListGaps(
-			coverage.Range{First: first, Last: min(max(last, shard.LastWindow), (b.to - 1).Window())},
-		)
+		bounds := coverage.Range{First: first, Last: min(max(last, shard.LastWindow), (b.to - 1).Window())}
+		gaps[group] = coverage.MergeRanges(
+			append(shard.ListGaps(bounds, registrations), coverage.ClipRanges(b.inferredGaps[group], bounds)...))
 	}
 	periods := history.listShardPeriods()
 	for key := range b.contracted {
@@ -451,6 +458,17 @@ func (b *reportBuilder) markIncomplete() {
 			}
 		}
 	}
+}
+
+// listGatewayRegistrations returns the last state of each registration in the log.
+func (h *controlHistory) listGatewayRegistrations() []protocol.GatewayRegistration {
+	latest := map[protocol.Incarnation]protocol.GatewayRegistration{}
+	for _, change := range h.changes {
+		for _, registration := range change.Gateways {
+			latest[registration.Incarnation] = registration
+		}
+	}
+	return slices.Collect(maps.Values(latest))
 }
 
 func (b *reportBuilder) markWindows(key contractKey, first, last protocol.Window) {

@@ -13,7 +13,6 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/record"
 	"github.com/floorguard/floorguard/internal/storage/wal"
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 func newUnavailableShed(window protocol.Window, count uint32) protocol.Shed {
@@ -134,14 +133,6 @@ func TestLateResponseBeyondTheSlotShareIsNoMissWithinIt(t *testing.T) {
 		require.Equal(t, []any{uint64(test.lateCount), test.expectedOutsideMissed, test.isIncomplete},
 			[]any{totals.ConformingMissed, totals.OutsideShareMissed, totals.Incomplete}, "%+v", test)
 	}
-}
-
-// The log has no record of the gateway after its first window, and so cannot tell a partition from a crash.
-func TestLongPartitionOfAGatewayThatDiesIsMarked(t *testing.T) {
-	const reason = "the row is not marked incomplete"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		require.True(t, computePartitionTotals(t, 410).Incomplete, reason)
-	})
 }
 
 // lateDeliveryOffset is well over coverage.MaxDelayWindows after partitionWindow.

@@ -77,6 +77,11 @@ type Change struct {
 	UnmergedShards []UnmergedShard
 	// ResultStores replaces the whole list, unless it is empty.
 	ResultStores []ResultStore
+	// RemovedGateways applies before Gateways, of which later elements replace earlier ones.
+	Gateways        []protocol.GatewayRegistration
+	RemovedGateways []protocol.Incarnation
+	// GatewayRegistryStart replaces the catalog's if it is not 0.
+	GatewayRegistryStart protocol.Time
 }
 
 // Code implements codec.Codable.
@@ -156,8 +161,12 @@ func (h *Change) Code(c *codec.Coder) {
 	}
 	if version >= formatVersion {
 		codec.Slice(c, &h.ResultStores)
+		codec.Slice(c, &h.Gateways)
+		codec.SliceFunc(c, &h.RemovedGateways, codec.Fixed64[protocol.Incarnation])
+		codec.Int(c, &h.GatewayRegistryStart)
 	} else if c.IsDecoding() {
 		h.ResultStores = nil
+		h.Gateways, h.RemovedGateways, h.GatewayRegistryStart = nil, nil, 0
 	}
 }
 
@@ -189,6 +198,9 @@ type Catalog struct {
 	ShardCreations   []ShardCreation
 	UnmergedShards   []UnmergedShard
 	ResultStores     []ResultStore
+	Gateways         Gateways
+	// GatewayRegistryStart is the time from which gateways register. Those of releases up to 0.3.1 did not.
+	GatewayRegistryStart protocol.Time
 	// ChecksReservations never returns to false.
 	ChecksReservations bool
 	// TenantIDsEpoch is the last epoch in which Tenants was found to have the tenant IDs of every shard.
@@ -245,6 +257,8 @@ func (c *Catalog) ApplyReusingWorkers(change *Change) *Catalog {
 	next.ShardCreations = merge(c.ShardCreations, change.ShardCreations,
 		func(s *ShardCreation) uint64 { return uint64(s.Shard) })
 	next.UnmergedShards = applyUnmergedShards(c.UnmergedShards, change.UnmergedShards)
+	next.Gateways = c.Gateways.applyChange(change)
+	next.GatewayRegistryStart = cmp.Or(change.GatewayRegistryStart, c.GatewayRegistryStart)
 	if len(change.RemovedWorkers) > 0 {
 		next.Workers = slices.DeleteFunc(next.Workers, func(worker Worker) bool {
 			_, removed := slices.BinarySearch(change.RemovedWorkers, worker.ID)
@@ -312,6 +326,9 @@ func (c *Catalog) Snapshot() *Change {
 		ShardCreations:     c.ShardCreations,
 		UnmergedShards:     c.UnmergedShards,
 		ResultStores:       c.ResultStores,
+
+		Gateways:             c.Gateways,
+		GatewayRegistryStart: c.GatewayRegistryStart,
 	}
 }
 

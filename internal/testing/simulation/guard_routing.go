@@ -150,6 +150,15 @@ func (g *guard) DeliverShardReport(report *protocol.ShardReport) bool {
 	return l != nil
 }
 
+func (g *guard) DeliverGatewayRegistration(registration *protocol.GatewayRegistration) bool {
+	l := g.control.leadership
+	if l != nil {
+		l.sequencer.HandleGatewayRegistration(*registration)
+		l.scheduleStep()
+	}
+	return l != nil
+}
+
 func (g *guard) DeliverStopReply(reply *protocol.StopReply) bool {
 	host := g.shards[reply.Shard]
 	if host == nil || host.leadership == nil {

@@ -10,13 +10,9 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
-// MaxSilentWindows is how long a gateway whose counts stop, and that has no successor, is presumed to be alive
-// and shedding. The log cannot tell a dead gateway from a partitioned one.
-const MaxSilentWindows protocol.Window = 300
-
 // MaxDelayWindows is how long after a window a report expects its counts. A gateway that is cut off keeps them for
 // an hour, and then needs time to deliver them.
-const MaxDelayWindows = 3600 + MaxSilentWindows
+const MaxDelayWindows protocol.Window = 3600 + 300
 
 // Range is an inclusive range, empty if Last is below First.
 type Range struct{ First, Last protocol.Window }
@@ -85,57 +81,12 @@ func (c *Tracker) AddCounts(id protocol.Incarnation, counts *protocol.Counts) {
 	}
 }
 
-// AddGap takes windows whose counts may be missing for a reason that no record shows.
-func (c *Tracker) AddGap(gap Range) { c.uncounted = append(c.uncounted, gap) }
-
 // AwaitsCounts reports whether a gateway that is cut off may still keep counts of the range.
 func (c *Tracker) AwaitsCounts() bool { return c.activeWindowsAfter < MaxDelayWindows }
 
-// Merge takes over the gateways of other, which followed an adjacent part of the log, earlier or later.
-func (c *Tracker) Merge(other *Tracker) {
-	c.uncounted = append(c.uncounted, other.uncounted...)
-	for id, added := range other.gateways {
-		state := c.gateways[id]
-		switch {
-		case state == nil:
-			c.gateways[id] = added
-			continue
-		case !state.counted.isEmpty() && !added.counted.isEmpty():
-			state.counted = Range{min(state.counted.First, added.counted.First), max(state.counted.Last, added.counted.Last)}
-		case state.counted.isEmpty() && (!added.counted.isEmpty() || added.counted.First < state.counted.First):
-			state.counted = added.counted
-		}
-		state.lastSeen, state.final = max(state.lastSeen, added.lastSeen), state.final || added.final
-		state.uncounted.Extend(added.uncounted)
-	}
-}
-
-// LacksPredecessor reports whether the earliest gateway of some name starts in window first or later. An earlier part
-// of the log may then have a gateway of that name that was silent until that start.
-func (c *Tracker) LacksPredecessor(first protocol.Window) bool {
-	hasStarted := map[uint32]bool{}
-	for _, state := range c.gateways {
-		nameTag := state.id.GetNameTag()
-		hasStarted[nameTag] = hasStarted[nameTag] || state.counted.First < first
-	}
-	return slices.Contains(slices.Collect(maps.Values(hasStarted)), false)
-}
-
-// isOutlivedBy reports whether other has the gateway's name, and a record after its last one.
-func (s *gatewayState) isOutlivedBy(other *gatewayState) bool {
-	return other.id.HasSameNameTag(s.id) && other.lastSeen > s.lastSeen
-}
-
-// isReplacedBy reports whether other has the gateway's name, starts after its last record, and outlives it.
-func (s *gatewayState) isReplacedBy(other *gatewayState) bool {
-	return s.isOutlivedBy(other) && other.counted.First >= max(s.lastSeen, s.counted.First)
-}
-
-// ListGaps returns the parts of bounds, possibly overlapping, that are uncounted, or that
-// follow the last counts of a gateway that did not stop in order. The second kind ends when a
-// gateway of the same name starts, or without one after MaxSilentWindows. Another gateway's start does not
-// show that the silent one has stopped shedding.
-func (c *Tracker) ListGaps(bounds Range) []Range {
+// ListGaps returns the parts of bounds, possibly overlapping, that a gateway has reported as uncounted, that no gateway
+// has counted, or that one of registrations includes but has not counted.
+func (c *Tracker) ListGaps(bounds Range, registrations []protocol.GatewayRegistration) []Range {
 	gaps := slices.Clone(c.uncounted)
 	uncounted := bounds.First
 	for _, state := range c.sortByStart() {
@@ -143,7 +94,21 @@ func (c *Tracker) ListGaps(bounds Range) []Range {
 		uncounted = max(uncounted, state.counted.Last+1)
 	}
 	gaps = append(gaps, Range{uncounted, math.MaxInt64})
-	return ClipRanges(append(gaps, c.ListSilences(nil)...), bounds)
+	for _, registration := range registrations {
+		expected := Range{registration.Windows.First, cmp.Or(registration.Windows.Last, math.MaxInt64)}
+		if state := c.gateways[registration.Incarnation]; state != nil && !state.counted.isEmpty() {
+			gaps = append(gaps, Range{expected.First, min(expected.Last, state.counted.First-1)})
+			expected.First = max(expected.First, state.counted.Last+1)
+		}
+		gaps = append(gaps, expected)
+	}
+	return ClipRanges(gaps, bounds)
+}
+
+// HasCounted reports whether the counts of a gateway reach window.
+func (c *Tracker) HasCounted(id protocol.Incarnation, window protocol.Window) bool {
+	state := c.gateways[id]
+	return state != nil && !state.counted.isEmpty() && state.counted.Last >= window
 }
 
 func (c *Tracker) sortByStart() []*gatewayState {
@@ -151,63 +116,6 @@ func (c *Tracker) sortByStart() []*gatewayState {
 		maps.Values(c.gateways),
 		func(a, b *gatewayState) int { return cmp.Compare(a.counted.First, b.counted.First) },
 	)
-}
-
-// ListSilences returns the gaps of ListGaps' second kind, without those of the gateways of excluded, which may be nil.
-func (c *Tracker) ListSilences(excluded *Tracker) (gaps []Range) {
-	for id, gap := range c.iterateSilences {
-		if excluded == nil || excluded.gateways[id] == nil {
-			gaps = append(gaps, gap)
-		}
-	}
-	return gaps
-}
-
-// iterateSilences yields the gap after the last counts of each gateway that did not stop in order.
-func (c *Tracker) iterateSilences(yield func(protocol.Incarnation, Range) bool) {
-	byStart := c.sortByStart()
-	silent := slices.DeleteFunc(slices.Clone(byStart), func(state *gatewayState) bool { return state.final })
-	slices.SortFunc(silent, func(a, b *gatewayState) int {
-		return cmp.Or(cmp.Compare(a.lastSeen, b.lastSeen), cmp.Compare(a.counted.Last, b.counted.Last))
-	})
-	successors := slices.Clone(byStart)
-	for _, state := range silent {
-		gap := Range{state.counted.Last + 1, state.lastSeen + MaxSilentWindows}
-		if index := slices.IndexFunc(successors, state.isReplacedBy); index >= 0 {
-			// Only the first gateway that outlives it can extend the gap. A later one is a restart of that one.
-			first := byStart[slices.IndexFunc(byStart, state.isOutlivedBy)]
-			gap.Last = min(successors[index].counted.First, max(gap.Last, first.counted.First))
-			successors = slices.Delete(successors, index, index+1)
-		}
-		if !yield(state.id, gap) {
-			return
-		}
-	}
-}
-
-// Lifetimes has the windows in which each gateway may have refused requests.
-type Lifetimes map[protocol.Incarnation]Range
-
-// GetLifetimes returns those of the gateways whose last record is in window minLastSeen or later.
-func (c *Tracker) GetLifetimes(minLastSeen protocol.Window) Lifetimes {
-	lifetimes, silences := Lifetimes{}, maps.Collect(c.iterateSilences)
-	for id, state := range c.gateways {
-		if state.lastSeen >= minLastSeen {
-			first := min(state.counted.First, cmp.Or(state.uncounted.First, state.counted.First))
-			lifetimes[id] = Range{first, max(state.counted.Last, silences[id].Last)}
-		}
-	}
-	return lifetimes
-}
-
-// ListMissing returns the lifetimes in other of the gateways that l lacks.
-func (l Lifetimes) ListMissing(other Lifetimes) (missing []Range) {
-	for id, lifetime := range other {
-		if _, found := l[id]; !found {
-			missing = append(missing, lifetime)
-		}
-	}
-	return missing
 }
 
 // ClipRanges returns the non-empty parts of ranges within bounds. It modifies ranges.
@@ -218,40 +126,22 @@ func ClipRanges(ranges []Range, bounds Range) []Range {
 	return slices.DeleteFunc(ranges, Range.isEmpty)
 }
 
-// Gateway is the stored form of what a Tracker knows of one incarnation.
-type Gateway struct {
-	Incarnation    protocol.Incarnation `json:"incarnation"`
-	CountedFrom    protocol.Window      `json:"counted_from"`
-	CountedThrough protocol.Window      `json:"counted_through"`
-	LastSeen       protocol.Window      `json:"last_seen"`
-	IsFinal        bool                 `json:"final"`
-}
-
-// ListGateways returns all gateways, in order of their start.
-func (c *Tracker) ListGateways() (gateways []Gateway) {
-	for _, state := range c.sortByStart() {
-		gateways = append(gateways, Gateway{state.id, state.counted.First, state.counted.Last, state.lastSeen, state.final})
-	}
-	return gateways
-}
-
-// MergeGateways is Merge for those of gateways whose LastSeen is in lastSeen.
-func (c *Tracker) MergeGateways(gateways []Gateway, lastSeen Range) {
-	other := NewTracker()
-	for _, gateway := range gateways {
-		if id := gateway.Incarnation; gateway.LastSeen >= lastSeen.First && gateway.LastSeen <= lastSeen.Last {
-			other.ObserveGateway(id, gateway.LastSeen)
-			other.gateways[id].counted = Range{gateway.CountedFrom, gateway.CountedThrough}
-			other.gateways[id].final = gateway.IsFinal
+// MergeRanges returns the union of ranges as disjoint ones, in order. It modifies ranges.
+func MergeRanges(ranges []Range) (merged []Range) {
+	slices.SortFunc(ranges, func(a, b Range) int { return cmp.Compare(a.First, b.First) })
+	for _, next := range ranges {
+		if last := len(merged) - 1; last >= 0 && next.First-1 <= merged[last].Last {
+			merged[last].Last = max(merged[last].Last, next.Last)
+		} else {
+			merged = append(merged, next)
 		}
 	}
-	c.Merge(other)
+	return merged
 }
 
 // RestoreGateway takes a gateway from a snapshot of the ledger.
-func (c *Tracker) RestoreGateway(id protocol.Incarnation, lastSeen, countedThrough protocol.Window, isFinal bool) {
+func (c *Tracker) RestoreGateway(id protocol.Incarnation, lastSeen, countedThrough protocol.Window) {
 	c.ObserveGateway(id, lastSeen)
-	c.gateways[id].final = isFinal
 	if countedThrough != 0 {
 		c.gateways[id].counted = Range{min(lastSeen, countedThrough), countedThrough}
 	}
@@ -269,10 +159,10 @@ func (c *Tracker) GetFirstWindow() protocol.Window {
 	return first
 }
 
-// Prune deletes the gateways that cause no gap from window first on.
+// Prune deletes what concerns only the windows before first.
 func (c *Tracker) Prune(first protocol.Window) {
 	c.uncounted = slices.DeleteFunc(c.uncounted, func(gap Range) bool { return gap.Last < first })
 	maps.DeleteFunc(c.gateways, func(_ protocol.Incarnation, state *gatewayState) bool {
-		return state.lastSeen+MaxSilentWindows < first
+		return max(state.lastSeen, state.counted.Last) < first
 	})
 }

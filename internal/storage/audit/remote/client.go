@@ -374,16 +374,3 @@ func (s *Source) ReadPrunedTickets(ctx context.Context, group uint32) audit.Prun
 	}
 	return tickets
 }
-
-// ReadPrunedGateways implements audit.Source.
-func (s *Source) ReadPrunedGateways(ctx context.Context, group uint32) (list []audit.PrunedGateways) {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	for _, result := range s.probeGuards(ctx, group, false) {
-		var stored []audit.PrunedGateways
-		if result.err == nil && s.getJSON(ctx, result.url, group, "pruned-gateways", &stored) == nil {
-			list = append(list, stored...)
-		}
-	}
-	return list
-}

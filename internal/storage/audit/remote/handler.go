@@ -89,7 +89,7 @@ func NewHandler(config HandlerConfig) http.Handler {
 	mux.HandleFunc("GET "+relayPrefix+"{address}"+pathPrefix+"{group}/{resource}", h.serveRelay)
 	for name, serve := range map[string]func(*http.Request, uint32) ([]byte, error){
 		"read-index": h.serveReadIndex, "segments": h.serveSegments, "entries": h.serveEntries, "verify": h.serveVerify,
-		"pruned-tickets": h.servePrunedTickets, "pruned-gateways": h.servePrunedGateways,
+		"pruned-tickets": h.servePrunedTickets,
 	} {
 		mux.HandleFunc("GET "+pathPrefix+"{group}/"+name, func(writer http.ResponseWriter, request *http.Request) {
 			var body []byte
@@ -245,10 +245,6 @@ func (h *handler) serveEntries(request *http.Request, group uint32) ([]byte, err
 
 func (h *handler) servePrunedTickets(request *http.Request, group uint32) ([]byte, error) {
 	return json.Marshal(audit.Directories{h.DataDirectory}.ReadPrunedTickets(request.Context(), group))
-}
-
-func (h *handler) servePrunedGateways(request *http.Request, group uint32) ([]byte, error) {
-	return json.Marshal(audit.Directories{h.DataDirectory}.ReadPrunedGateways(request.Context(), group))
 }
 
 func (h *handler) serveVerify(request *http.Request, group uint32) ([]byte, error) {

@@ -62,14 +62,6 @@ func TestLaterPeriodsSurviveDeletingTheOldestSegments(t *testing.T) {
 		expected,
 		readResults(t, query, audit.Directories{archive}, newSource(t, newGuard(t, directory, true))),
 	)
-	// The deleted segments may have the last record of a gateway that is cut off, and only a prune saves that.
-	contracts := archiveOnly[1].(*audit.Report).Contracts
-	for index := range contracts {
-		contracts[index].Incomplete = true
-		for _, row := range contracts[index].Windows {
-			row.Incomplete = true
-		}
-	}
 	require.Equal(t, archiveOnly, readResults(t, query, audit.Directories{archive}))
 	_, err := exportAll(t, audit.Directories{archive, directory})
 	require.ErrorContains(t, err, "pruned before", "an earlier period must fail rather than omit")

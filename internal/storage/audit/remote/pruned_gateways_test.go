@@ -2,7 +2,6 @@ package remote_test
 
 import (
 	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,17 +9,30 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/audit"
 	"github.com/floorguard/floorguard/internal/storage/audit/audittest"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/record"
 )
 
 func TestReportAfterTwoPrunesMarksOnlyASilentGateway(t *testing.T) {
 	const start, segmentBytes = audittest.Start, 50_000
-	for _, isFinal := range []bool{false, true} {
+	for _, test := range []struct{ isRegistered, isFinal bool }{{true, false}, {true, true}, {false, false}} {
+		isRegistered, isFinal := test.isRegistered, test.isFinal
 		history, directory, prefix, archive := audittest.NewHistory(1, 1, 1, 5), t.TempDir(), t.TempDir(), t.TempDir()
 		appendCounts := func(gateway protocol.Incarnation, window protocol.Window, isFinal bool) {
 			history.Shards[0].AppendEntry((window + 1).Start(), &record.Gateway{Incarnation: gateway},
 				&record.Counts{Counts: protocol.Counts{From: window, Through: window, Final: isFinal}})
 		}
+		registration := protocol.GatewayRegistration{
+			Incarnation: protocol.Incarnation(2).WithNameTag("cut-off"), Windows: protocol.WindowSpan{First: start},
+		}
+		if isFinal {
+			registration.Windows.Last = start
+		}
+		change := &catalog.Change{Time: history.Catalog.Time}
+		if isRegistered {
+			change.GatewayRegistryStart, change.Gateways = change.Time, []protocol.GatewayRegistration{registration}
+		}
+		history.AppendChange(change)
 		appendCounts(protocol.Incarnation(2).WithNameTag("cut-off"), start, isFinal)
 		for offset := range protocol.Window(500) {
 			appendCounts(1, start+offset, false)
@@ -51,8 +63,6 @@ func TestReportAfterTwoPrunesMarksOnlyASilentGateway(t *testing.T) {
 			return report.Contracts[0].Incomplete
 		}
 		require.Equal(t, []bool{!isFinal, !isFinal}, []bool{isIncomplete(20), isIncomplete(400)})
-		require.NoError(t, os.Truncate(filepath.Join(directory, "shard-0", "pruned-gateways"), 10))
-		require.Equal(t, []bool{true, false}, []bool{isIncomplete(20), isIncomplete(400)})
 	}
 }
 

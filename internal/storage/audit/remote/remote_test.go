@@ -40,6 +40,7 @@ func (replica) Flush(context.Context) error     { return nil }
 
 func writeHistory(t *testing.T, duration time.Duration) string {
 	history, directory := audittest.NewHistory(2, 4, 2, 10), t.TempDir()
+	history.AppendChange(&catalog.Change{Time: history.Catalog.Time, GatewayRegistryStart: history.Catalog.Time})
 	history.AppendLoad(
 		t,
 		audittest.Load{

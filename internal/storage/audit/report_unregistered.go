@@ -14,8 +14,43 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/wal"
 )
 
-// A gateway can be cut off from before a report's scan until after it. Only its return shows that, or the start of a
-// successor together with its own last record. A report therefore also reads the gateways' records outside its scan.
+// Gateways of releases up to 0.3.1 have no registration. Such a gateway can be cut off from before a report's scan
+// until after it. Only its return shows that, or the start of a successor together with its own last record.
+// A report of their period therefore also reads the gateways' records outside its scan.
+
+// getUnregisteredPeriod returns the windows in which an unregistered gateway is presumed able to run.
+func (h *controlHistory) getUnregisteredPeriod() coverage.Range {
+	period := coverage.Range{First: minTime.Window(), Last: maxTime.Window()}
+	if start := h.catalog.GatewayRegistryStart; start > h.firstTime {
+		period.Last = start.Window() + coverage.MaxSilentWindows
+	} else if start != 0 {
+		period.Last = period.First - 1
+	}
+	return period
+}
+
+// inferGaps sets inferredGaps.
+func (b *reportBuilder) inferGaps(ctx context.Context) error {
+	b.inferredGaps = map[uint32][]coverage.Range{}
+	if err := b.completeCoverage(ctx); err != nil {
+		return err
+	}
+	if err := b.addGatewaysOfOtherShards(ctx); err != nil {
+		return err
+	}
+	period := b.log.control.getUnregisteredPeriod()
+	isOfRegisteredGateway := func(gap coverage.Range) bool { return gap.First > period.Last-coverage.MaxSilentWindows }
+	for _, shard := range b.shards {
+		b.addInferredGaps(shard, b.coverage[shard.Group()].ListSilences(nil)...)
+		gaps := slices.DeleteFunc(b.inferredGaps[shard.Group()], isOfRegisteredGateway)
+		b.inferredGaps[shard.Group()] = coverage.ClipRanges(gaps, period)
+	}
+	return nil
+}
+
+func (b *reportBuilder) addInferredGaps(shard protocol.ShardID, gaps ...coverage.Range) {
+	b.inferredGaps[shard.Group()] = append(b.inferredGaps[shard.Group()], gaps...)
+}
 
 // gatewayRecords is the Gateway and Counts records of one segment.
 type gatewayRecords struct {
@@ -52,12 +87,9 @@ func (b *reportBuilder) completeCoverage(ctx context.Context) error {
 		}
 	}
 	for _, shard := range addedShards {
-		tracker := b.coverage[shard.Group()]
-		for _, gap := range b.coverage[firstShard.Group()].ListSilences(tracker) {
-			tracker.AddGap(gap)
-		}
+		b.addInferredGaps(shard, b.coverage[firstShard.Group()].ListSilences(b.coverage[shard.Group()])...)
 		if b.log.shards[firstShard] == nil {
-			tracker.AddGap(coverage.Range{Last: history.getShardStartTime(shard).Window() + coverage.MaxSilentWindows})
+			b.addInferredGaps(shard, coverage.Range{Last: history.getShardStartTime(shard).Window() + coverage.MaxSilentWindows})
 		}
 	}
 	return nil
@@ -76,12 +108,9 @@ func (b *reportBuilder) addGatewaysOfOtherShards(ctx context.Context) (err error
 		lifetimes[index] = other.GetLifetimes(b.start.Window())
 	}
 	for _, shard := range b.shards {
-		tracker := b.coverage[shard.Group()]
-		known := tracker.GetLifetimes(minTime.Window())
+		known := b.coverage[shard.Group()].GetLifetimes(minTime.Window())
 		for _, other := range lifetimes {
-			for _, gap := range known.ListMissing(other) {
-				tracker.AddGap(gap)
-			}
+			b.addInferredGaps(shard, known.ListMissing(other)...)
 		}
 	}
 	return nil
@@ -114,7 +143,16 @@ func (b *reportBuilder) completeShardCoverage(ctx context.Context, shard protoco
 	if err := b.addUnscannedGateways(ctx, shard); err != nil {
 		return err
 	}
-	return b.addPrunedGateways(ctx, shard)
+	segments := b.log.shards[shard]
+	if len(segments) == 0 || segments[0].FirstIndex <= 1 {
+		return nil
+	}
+	// The pruned entries may have the last record of a silent gateway.
+	startTime, err := readStartTime(ctx, segments)
+	gap := coverage.Range{Last: startTime.Window() + coverage.MaxSilentWindows}
+	gap.Last = max(gap.Last, b.coverage[shard.Group()].GetLastStartOfANewName(b.from.Window()))
+	b.addInferredGaps(shard, gap)
+	return err
 }
 
 // getShardStartTime returns when the replicas of shard were first all created, or maxTime if they are not yet.
