@@ -22,7 +22,7 @@ func TestGatewayThatNeverReachedAGuardIsNotReady(t *testing.T) {
 	addresses := testsupport.FindFreeAddresses(t, 3)
 	c.startGateway(t, "isolated", addresses[0], addresses[1], addresses[2])
 	c.waitForResponse(t, addresses[0], http.StatusServiceUnavailable)
-	response, err := c.open(t.Context(), t, call{url: "http://" + addresses[1], path: "/readyz"})
+	response, err := c.open(t.Context(), t, call{method: http.MethodGet, url: "http://" + addresses[1], path: "/readyz"})
 	require.NoError(t, err)
 	require.NoError(t, response.Body.Close())
 	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)

@@ -94,7 +94,7 @@ func (c *Counts) addOutcomes(other *Counts) {
 // Summarize returns the counts while window now is open. state is the ledger that Apply gets.
 func (c *Collector) Summarize(state *ledger.Ledger, gateways catalog.Gateways, now protocol.Window) *Summary {
 	summary := &Summary{Totals: c.Totals, CountedWindow: now - 1}
-	for _, gap := range c.coverage.ListGaps(coverage.Range{First: now - CountingLag + 1, Last: now - 1}, gateways) {
+	for _, gap := range c.listUncounted(gateways, now-CountingLag+1, now-1) {
 		summary.CountedWindow = min(summary.CountedWindow, gap.First-1)
 	}
 	summary.IsIncomplete = len(c.ListGaps(gateways, summary.CountedWindow-MinuteWindowCount+1, now)) > 0
@@ -193,15 +193,20 @@ func (c *Collector) countOpenTickets(state *ledger.Ledger, contracts []Contract)
 // ListGaps returns the ranges of windows from first on, possibly overlapping, whose counts are missing or too low.
 // The windows that healthy gateways have yet to count while window now is open are no gap.
 func (c *Collector) ListGaps(gateways catalog.Gateways, first, now protocol.Window) []coverage.Range {
-	start := c.coverage.GetFirstWindow() // Before its first gateway, the cluster had no request.
-	for index := range gateways {
-		start = min(start, gateways[index].Windows.First)
-	}
-	gaps := c.coverage.ListGaps(coverage.Range{First: max(first, start), Last: now - CountingLag}, gateways)
+	gaps := c.listUncounted(gateways, first, now-CountingLag)
 	if first < c.firstWindow {
 		gaps = append(gaps, coverage.Range{First: first, Last: c.firstWindow - 1})
 	}
 	return coverage.MergeRanges(gaps)
+}
+
+// listUncounted returns the ranges from first to last that lack a gateway's counts.
+func (c *Collector) listUncounted(gateways catalog.Gateways, first, last protocol.Window) []coverage.Range {
+	start := c.coverage.GetFirstWindow() // Before its first gateway, the cluster had no request.
+	for index := range gateways {
+		start = min(start, gateways[index].Windows.First)
+	}
+	return c.coverage.ListGaps(coverage.Range{First: max(first, start), Last: last}, gateways)
 }
 
 // ListWindows returns a contract's windows from first to last in which a request arrived or ended.
