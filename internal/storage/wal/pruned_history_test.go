@@ -69,33 +69,42 @@ func TestArchivePrunedLeavesNoUnrecordedGap(t *testing.T) {
 	requireLostRanges(t, newArchive, Gap{6, 10})
 }
 
-func TestPrunedRangeAfterAnAbandonedReplicaIsNoDamage(t *testing.T) {
-	abandoned, current := createSealedStore(t, 7), createHistory(t)
-	archive := pruneToNewArchive(t, current)
-	for _, test := range []struct {
-		paths      []string
-		firstIndex uint64
-	}{
-		{[]string{abandoned.path, current.path}, 16},
-		{[]string{current.path, abandoned.path}, 16},
-		{[]string{abandoned.path, current.path, archive}, 1},
-		{[]string{abandoned.path, current.path, createHistory(t).path}, 1},
-	} {
-		reader, err := OpenReaderAfterGaps(test.paths...)
+// The shorter log may be an abandoned replica, or of a history that a restore has replaced.
+func TestDirectoriesThatNoHashChainLinksAreRefused(t *testing.T) {
+	shorter, current := createSealedStore(t, 7), createHistory(t)
+	archive, staleArchive := pruneToNewArchive(t, current), t.TempDir()
+	_, err := Archive(t.Context(), shorter.path, staleArchive)
+	require.NoError(t, err)
+	for _, paths := range [][]string{{shorter.path, current.path}, {current.path, shorter.path}, {staleArchive, current.path}} {
+		_, err := OpenReaderAfterGaps(paths...)
+		require.ErrorContains(t, err, "add the archive that has entries 6 to 15")
+		_, err = Verify(t.Context(), paths...)
+		require.ErrorContains(t, err, "no hash chain links")
+	}
+	for _, link := range []string{archive, createHistory(t).path} {
+		reader, err := OpenReaderAfterGaps(shorter.path, current.path, link)
 		require.NoError(t, err)
-		require.Equal(t, []uint64{test.firstIndex, 17}, []uint64{reader.Start.Index + 1, reader.GetLastIndex()})
-		_, err = Verify(t.Context(), test.paths...)
+		require.Equal(t, []uint64{0, 17}, []uint64{reader.Start.Index, reader.GetLastIndex()})
+		_, err = Verify(t.Context(), shorter.path, current.path, link)
 		require.NoError(t, err)
 	}
+}
 
-	staleArchive := t.TempDir()
-	_, err := Archive(t.Context(), abandoned.path, staleArchive)
-	require.NoError(t, err)
-	_, err = Verify(t.Context(), staleArchive, abandoned.path, current.path)
-	require.ErrorContains(t, err, "entries 6 to 15 are missing")
-	require.NoError(t, os.Remove(getSegmentPath(abandoned.path, 1)))
-	_, err = Verify(t.Context(), abandoned.path, current.path)
-	require.ErrorContains(t, err, "entries 1 to 5 are missing")
+func TestUnsealedEntriesOfTwoHistoriesAreNeverMerged(t *testing.T) {
+	for _, lostCount := range []uint64{7, 8, 12} {
+		lost, restored := createSealedStore(t, lostCount), createSealedStore(t, 6)
+		for index := uint64(7); index <= 9; index++ {
+			batch := buildBatch(index, 100)
+			batch.Entries[0].Term, batch.State.Term = 2, 2
+			require.NoError(t, restored.Append(t.Context(), batch))
+		}
+		_, err := OpenReader(lost.path, restored.path)
+		require.ErrorIs(t, err, ErrOtherHistory)
+		_, err = OpenReaderAfterGaps(restored.path, lost.path)
+		require.ErrorIs(t, err, ErrOtherHistory)
+		_, err = OpenReader(createSealedStore(t, 6).path, restored.path)
+		require.NoError(t, err)
+	}
 }
 
 func TestGapDoesNotHideARestoredHistory(t *testing.T) {
@@ -120,9 +129,9 @@ func TestGapDoesNotHideARestoredHistory(t *testing.T) {
 	for _, restoredPath := range []string{restored.path, restoredArchive} {
 		for _, lostPath := range []string{lost.path, lostArchive} {
 			_, err = OpenReaderAfterGaps(restoredPath, lostPath)
-			require.ErrorIs(t, err, ErrOtherHistory)
+			require.ErrorContains(t, err, "may be of different histories")
 			_, err = Verify(t.Context(), lostPath, restoredPath)
-			require.ErrorIs(t, err, ErrCorrupt)
+			require.ErrorContains(t, err, "may be of different histories")
 		}
 	}
 }

@@ -35,8 +35,6 @@ type Reader struct {
 	gapPolicy gapPolicy
 	// lost has the ranges that any of the directories records as lost, by first index.
 	lost []Gap
-	// disjointPaths are the directories that removeDisjointReplicas has omitted.
-	disjointPaths []string
 }
 
 // gapPolicy is what a Reader does at a missing range.
@@ -107,7 +105,6 @@ type source struct {
 	hot      *hotReplay
 	head     checkpointFile
 	pruned   Checkpoint
-	snapshot EntryID // the last entry of a snapshot, or zero
 	segments []Segment
 	anchors  []Checkpoint // further values that the chain must pass through
 }
@@ -137,7 +134,6 @@ func readSource(d directory) (result source, err error) {
 		// The history does not depend on a snapshot, so only Verify reports a corrupt one.
 		if d.readHeader(snapshots[0], magicSnapshot, &info) == nil {
 			result.anchors = append(result.anchors, info.Checkpoint)
-			result.snapshot = EntryID{Term: info.Term, Index: info.Index}
 		}
 	}
 	if result.head, err = d.readCheckpoint(headName); errors.Is(err, fs.ErrNotExist) {
@@ -210,37 +206,35 @@ func readSources(fileSystem vfs.FS, paths []string) ([]source, error) {
 	return listings, nil
 }
 
-// removeDisjointReplicas omits the replicas whose sealed history ends before a range that the others have pruned and
-// that no listing has. Such a replica is abandoned or behind, so the range is no damage. Archives always remain.
-func removeDisjointReplicas(listings []source) (remaining []source, disjointPaths []string) {
-	var startIndex uint64
-	for _, listing := range listings {
-		if listing.head.Group != listings[0].head.Group {
-			return listings, nil // The caller reports it.
-		} else if !listing.isArchive() {
-			startIndex = max(startIndex, listing.pruned.Index)
+// checkLinked fails unless the sealed ranges of listings overlap or adjoin. Only then does the hash chain show
+// whether they are of one history, or a restore has replaced one of them.
+func checkLinked(listings []source) error {
+	listings = slices.DeleteFunc(slices.Clone(listings), func(listing source) bool {
+		return listing.isEmptyArchive() || listing.getLastSealedIndex() == 0 && listing.hot.state.Commit == 0
+	})
+	slices.SortFunc(listings, func(a, b source) int { return cmp.Compare(a.getStart().Index, b.getStart().Index) })
+	var endIndex uint64
+	var endPath string
+	for position, listing := range listings {
+		if startIndex := listing.getStart().Index; position > 0 && startIndex > endIndex {
+			return fmt.Errorf("no hash chain links %s and %s, so they may be of different histories: "+
+				"add the archive that has entries %d to %d, or omit one of them", endPath, listing.path, endIndex+1, startIndex)
+		}
+		if sealedIndex := listing.getLastSealedIndex(); sealedIndex >= endIndex {
+			endIndex, endPath = sealedIndex, listing.path
 		}
 	}
-	isDisjoint := func(listing source) bool {
-		reachesStart := func(segment Segment) bool { return segment.LastIndex >= startIndex }
-		return listing.head.Index < startIndex && !slices.ContainsFunc(listing.segments, reachesStart) &&
-			!listing.isArchive()
+	return nil
+}
+
+func (s *source) isEmptyArchive() bool { return s.isArchive() && len(s.segments) == 0 }
+
+// getLastSealedIndex includes the segments that were written after the head was read.
+func (s *source) getLastSealedIndex() uint64 {
+	if len(s.segments) == 0 {
+		return s.head.Index
 	}
-	for range listings { // Each pass adjoins at least one more listing, or changes nothing.
-		for _, listing := range listings {
-			if !isDisjoint(listing) && len(listing.segments) > 0 {
-				startIndex = min(startIndex, listing.getStart().Index)
-			}
-		}
-	}
-	for _, listing := range listings {
-		if listing.pruned.Index < startIndex && isDisjoint(listing) {
-			disjointPaths = append(disjointPaths, listing.path)
-		} else {
-			remaining = append(remaining, listing)
-		}
-	}
-	return remaining, disjointPaths
+	return max(s.head.Index, s.segments[len(s.segments)-1].LastIndex)
 }
 
 func openReader(fileSystem vfs.FS, paths []string) (*Reader, error) {
@@ -251,16 +245,12 @@ func mergeDirectories(fileSystem vfs.FS, paths []string, policy gapPolicy) (*Rea
 	if len(paths) == 0 {
 		return nil, errors.New("no directory to read")
 	}
-	allListings, err := readSources(fileSystem, paths)
+	listings, err := readSources(fileSystem, paths)
 	if err != nil {
 		return nil, err
 	}
-	listings, disjointPaths := removeDisjointReplicas(allListings)
-	if err := checkTermOrder(allListings, policy == skipGaps || len(disjointPaths) > 0); err != nil {
-		return nil, err
-	}
 	last := &listings[len(listings)-1]
-	reader := &Reader{Group: last.head.Group, Start: last.getStart(), gapPolicy: policy, disjointPaths: disjointPaths}
+	reader := &Reader{Group: last.head.Group, Start: last.getStart(), gapPolicy: policy}
 	oldestPruned := last.pruned.Index
 	var segments []Segment
 	var anchors []Checkpoint
@@ -270,8 +260,7 @@ func mergeDirectories(fileSystem vfs.FS, paths []string, policy gapPolicy) (*Rea
 			return nil, fmt.Errorf("%s is of group %d, but %s is of group %d",
 				listing.path, listing.head.Group, last.path, reader.Group)
 		}
-		isEmptyArchive := listing.isArchive() && len(listing.segments) == 0
-		if start := listing.getStart(); start.Index < reader.Start.Index && !isEmptyArchive {
+		if start := listing.getStart(); start.Index < reader.Start.Index && !listing.isEmptyArchive() {
 			reader.Start = start
 		}
 		if policy != rejectGaps {
@@ -287,10 +276,16 @@ func mergeDirectories(fileSystem vfs.FS, paths []string, policy gapPolicy) (*Rea
 			newest, hotPath = listing.hot, listing.getPath(hotDirectory)
 		}
 	}
+	if err := checkLinked(listings); err != nil {
+		return nil, err
+	}
 	slices.SortFunc(reader.lost, func(a, b Gap) int { return cmp.Compare(a.FirstIndex, b.FirstIndex) })
 	reader.DeletedCount = reader.Start.Index - min(oldestPruned, reader.Start.Index)
 	end, err := reader.chainSegments(segments, anchors)
 	if err != nil {
+		return nil, err
+	}
+	if err := reader.appendTail(newest, hotPath, end); err != nil {
 		return nil, err
 	}
 	for _, listing := range listings {
@@ -298,15 +293,16 @@ func mergeDirectories(fileSystem vfs.FS, paths []string, policy gapPolicy) (*Rea
 			return nil, err
 		}
 	}
-	return reader, reader.appendTail(newest, hotPath, end)
+	return reader, nil
 }
 
-// checkUnsealedEntries compares a replica's unsealed entries with another directory's sealed copy of them.
+// checkUnsealedEntries compares a replica's unsealed entries with another directory's copy of them.
 func (r *Reader) checkUnsealedEntries(listing *source) error {
 	log := listing.hot.log
 	index := min(listing.hot.state.Commit, log.GetLastIndex(), r.GetLastIndex())
 	position := slices.IndexFunc(r.Segments, func(s Segment) bool { return s.FirstIndex <= index && index <= s.LastIndex })
-	if index <= max(listing.head.Index, log.Offset) || position < 0 || r.Segments[position].source.path == listing.path {
+	if index <= max(listing.head.Index, log.Offset) || position < 0 ||
+		r.Segments[position].source.path == listing.path || r.Segments[position].Path == listing.getPath(hotDirectory) {
 		return nil
 	}
 	segment := r.Segments[position]
@@ -314,8 +310,8 @@ func (r *Reader) checkUnsealedEntries(listing *source) error {
 	if err != nil {
 		return err
 	}
-	sealed, unsealed := entries[index-segment.FirstIndex], log.Entries[index-log.Offset-1]
-	if sealed.Term != unsealed.Term || !bytes.Equal(sealed.Data, unsealed.Data) {
+	listed, unsealed := entries[index-segment.FirstIndex], log.Entries[index-log.Offset-1]
+	if listed.Term != unsealed.Term || !bytes.Equal(listed.Data, unsealed.Data) {
 		return fmt.Errorf("%w; %s and %s differ at index %d", ErrOtherHistory, listing.path, segment.Path, index)
 	}
 	return nil

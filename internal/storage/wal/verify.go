@@ -27,11 +27,6 @@ func Verify(ctx context.Context, directories ...string) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	if len(reader.disjointPaths) > 0 {
-		if _, err := Verify(ctx, reader.disjointPaths...); err != nil {
-			return Report{}, err
-		}
-	}
 	last := reader.Start
 	var entryCount atomic.Uint64
 	group, ctx := errgroup.WithContext(ctx)
