@@ -239,3 +239,5 @@ func (g *gateway) queryUsage(ctx context.Context) ([]protocol.Usage, error) {
 	}
 	return g.result.UsageAfter, nil
 }
+
+func (*gateway) ConfirmClient(*lifecycle.Request) bool { return true }

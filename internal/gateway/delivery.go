@@ -37,6 +37,8 @@ func (g *gateway) GetOutputRoom(request *lifecycle.Request) int {
 	switch tenantBytes := x.account.GetUnsentBytes(); {
 	case x.conn == nil || tenantBytes >= pauseOutputAtBytes:
 		return 0
+	case g.machine.MayHaveUnreadDisconnect(request) && !x.conn.ConfirmClient():
+		return 0
 	case tenantBytes >= smallChunkThresholdBytes:
 		return smallChunkBytes - x.conn.GetUnsentBytes()
 	case tenantBytes >= singleBlockThresholdBytes:
@@ -44,6 +46,12 @@ func (g *gateway) GetOutputRoom(request *lifecycle.Request) int {
 	default:
 		return maxClientUnsentBytes - x.conn.GetUnsentBytes()
 	}
+}
+
+// ConfirmClient implements lifecycle.Output.
+func (g *gateway) ConfirmClient(request *lifecycle.Request) bool {
+	conn := request.Attachment.(*exchange).conn
+	return conn != nil && conn.ConfirmClient()
 }
 
 // GetMaxChunkBytes implements lifecycle.Output.

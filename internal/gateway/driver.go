@@ -45,6 +45,7 @@ func (g *gateway) finishRound() time.Duration {
 	eventloop.RunBatch(len(list.peers)+len(list.clients), list.flushConnection)
 	if hasUnwrittenResponses {
 		g.acknowledgeWrites(g.lock())
+		next = g.machine.GetNextAdvance()
 		g.mutex.Unlock()
 	}
 	for _, peer := range list.peers {

@@ -44,6 +44,12 @@ var (
 		"",
 		"the request completed and was billed once, but its response is no longer cached",
 	}
+	errResultLost = &apiError{
+		http.StatusGone,
+		"result_lost",
+		"",
+		"the request completed, but its response was lost and its bill is credited; send it again with a new Idempotency-Key",
+	}
 	errResultUnavailable = &apiError{
 		http.StatusServiceUnavailable,
 		"result_unavailable",

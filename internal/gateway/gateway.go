@@ -412,6 +412,9 @@ func (g *gateway) stop() {
 	g.machine.FailRequests(now)
 	g.unlock()
 	g.waitUntil(finalCountsTimeout, func() bool { return g.server.GetConnectionCount() == 0 })
+	g.mutex.Lock()
+	g.unwritten = unwrittenList{} // The responses that the close truncates stay unsettled.
+	g.mutex.Unlock()
 	g.server.Close()
 	g.machine.Stop(g.lock()) // The final counts must follow the last refusal that a client can get.
 	g.unlock()

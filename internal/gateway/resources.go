@@ -155,7 +155,7 @@ func (x *exchange) newStatusObject() statusObject {
 		Ticket:    string(x.Status.Decision.AppendText(nil, x.Shard)),
 		Class:     x.Status.Class.String(),
 		Window:    x.Status.Window,
-		Billed:    outcome.Billed,
+		Billed:    outcome.Billed && !x.Status.IsCredited,
 	}
 	switch {
 	case x.Status.State == protocol.StateQueued:
@@ -167,7 +167,7 @@ func (x *exchange) newStatusObject() statusObject {
 	default:
 		status.State, status.Error = "failed", x.gateway.newOutcomeError(&x.Status).appendObject(nil)
 	}
-	if outcome.Billed {
+	if status.Billed {
 		status.Usage = &tokenUsage{
 			outcome.PromptTokens,
 			outcome.CompletionTokens,
@@ -185,7 +185,8 @@ func (x *exchange) renderStatus() []byte {
 	} else if len(x.Response) > 0 && status.State == "completed" {
 		return append(append(openResponseField(encodeJSON(status)), x.Response...), '}')
 	}
-	if failure := x.findOutputFailure(); failure != nil && status.State == "completed" && !x.Status.Stream && !x.Async {
+	needsResponse := status.State == "completed" && !x.Status.Stream && !x.Async
+	if failure := x.findOutputFailure(); failure != nil && (needsResponse || x.Status.IsCredited) {
 		status.ResponseError = failure.appendObject(nil)
 	}
 	return encodeJSON(status)

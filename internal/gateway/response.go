@@ -280,6 +280,8 @@ func (x *exchange) findOutputFailure() *apiError {
 	switch {
 	case x.HasOutput:
 		return nil
+	case x.Status.IsCredited:
+		return errResultLost
 	case x.IsOutputUnavailable:
 		return errResultUnavailable
 	default:

@@ -186,6 +186,8 @@ func (n *Node) collectShard(w metricWriter, group string, counts *stats.Summary)
 		float64(len(counts.SilentGateways)), "group", group)
 	w.writeFlag("learner_fallback", "Whether the baseline policy is in charge.", counts.LearnerFallback, "group", group)
 	w.writeGauge("open_tickets", "Tickets without an outcome.", float64(counts.OpenTickets), "group", group)
+	w.writeGauge("unsettled_tickets", "Completed tickets whose results no client is known to have.",
+		float64(counts.UnsettledTickets), "group", group)
 	w.writeCounter(
 		"voided_records_total",
 		"Committed records that the ledger voided; any is a bug.",
@@ -215,6 +217,10 @@ func (n *Node) collectShard(w metricWriter, group string, counts *stats.Summary)
 		case cause > protocol.CodeGuardUnavailable:
 			w.writeCounter("failed_total", "Tickets failed.", counts.Outcomes[cause], labels...)
 		}
+	}
+	for _, cause := range []protocol.Code{protocol.CodeCancelled, protocol.CodeWorkerLost, protocol.CodeGatewayLost} {
+		w.writeCounter("credited_total", "Bills reversed because their results were lost.", counts.Credits[cause],
+			"group", group, "code", cause.String())
 	}
 	for _, cause := range []protocol.Code{protocol.CodeOverloaded, protocol.CodeGuardUnavailable} {
 		w.writeCounter(

@@ -26,6 +26,7 @@ type Exchange interface {
 
 	SetInFloor(isInFloor bool)
 	GetUnsentBytes() int
+	ConfirmClient() bool
 	MarkOutput()
 	IsMarkedOutputLost() bool
 	TrackWrite() *WriteTracker

@@ -69,6 +69,8 @@ type http2Conn struct {
 	sentBytes     int64
 	// returnedBytes counts the WINDOW_UPDATE increments that answered sentBytes, for a stream or for the connection.
 	returnedBytes int64
+	// handledBytes is the end, in the socket's input, of the frames that have been handled.
+	handledBytes int64
 	// ungrantedBytes were received since the last update of the connection's window.
 	ungrantedBytes uint32
 	controlCredits int

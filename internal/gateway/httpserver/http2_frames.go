@@ -48,6 +48,10 @@ func (h *http2Conn) serveFrames() (isDone bool) {
 
 	h.mutex.Lock()
 	h.isReading = false
+	h.handledBytes = clock.order.readBytes
+	if err == nil {
+		h.handledBytes -= int64(h.frames.Buffered())
+	}
 	h.setBackloggedLocked(err == nil)
 	if isInvalid {
 		h.sendLastGoAwayLocked(http2.ErrCode(code))

@@ -21,6 +21,22 @@ const (
 	maxBackloggedResetDelay = 100 * time.Millisecond
 )
 
+// ConfirmClient reports whether the input that had arrived by the exchange's first call holds no disconnect. After
+// false, the DisconnectListener is called or a later call returns true. It costs a system call.
+func (c *Conn) ConfirmClient() bool {
+	_, hasLeft := c.socket.MeasureInputAge()
+	return !hasLeft
+}
+
+func (s *stream) ConfirmClient() bool {
+	s.conn.mutex.Lock()
+	defer s.conn.mutex.Unlock()
+	if s.confirmedInputEnd == 0 {
+		s.confirmedInputEnd = s.conn.socket.markInput()
+	}
+	return !s.isClosed && s.conn.handledBytes >= s.confirmedInputEnd && s.conn.Conn.ConfirmClient()
+}
+
 // MarkOutput marks the start of the output that follows.
 func (c *Conn) MarkOutput() { c.markedOffset.Store(c.socket.getWrittenBytes()) }
 

@@ -6,17 +6,19 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
-// Acks wait for a link's next Dispatch, up to this count, this much of the worker's memory, and this idle time.
+// Acks wait for a link's next Dispatch, up to this count, this much of the worker's memory, and this time.
 const (
 	maxWaitingAcks     = 256
 	maxWaitingAckBytes = 4 * protocol.OutputBlockBytes
-	maxAckIdleTime     = time.Minute
+	maxAckDelay        = 2 * time.Second
 )
 
 // ackQueue holds the Acks of one link.
 type ackQueue struct {
 	acks        []protocol.Ack
 	outputBytes uint64
+	// foundAt is when a link tick first found any of them, or 0.
+	foundAt time.Duration
 	// isDue says that the Acks are sent alone if no Dispatch takes them before the next link tick.
 	isDue bool
 }
@@ -26,6 +28,14 @@ func (q *ackQueue) add(ack protocol.Ack, outputBytes uint64) {
 	q.outputBytes += outputBytes
 	q.isDue = q.isDue || ack.HasDeliveredContent || ack.IsContentLost ||
 		len(q.acks) >= maxWaitingAcks || q.outputBytes >= maxWaitingAckBytes
+}
+
+// isFlushDue must be called at each link tick.
+func (q *ackQueue) isFlushDue(now time.Duration) bool {
+	if len(q.acks) > 0 && q.foundAt == 0 {
+		q.foundAt = now
+	}
+	return q.isDue || q.foundAt != 0 && now-q.foundAt >= maxAckDelay
 }
 
 // take empties the queue. The result is valid until the next add.
@@ -94,11 +104,14 @@ func (r *Request) RetractContent() {
 	}
 }
 
-// DeferredAck tells the worker of a finished request what it may release.
+// DeferredAck tells the leader what became of a finished request's result, and then its worker what it may release.
 type DeferredAck struct {
 	ack         protocol.Ack
 	link        *Link // may be nil
 	outputBytes uint64
+	session     *session
+	settlement  settlement
+	isKeyless   bool
 }
 
 func (r *Request) newFinalAck() DeferredAck {
@@ -108,7 +121,8 @@ func (r *Request) newFinalAck() DeferredAck {
 	if ack.HasRead {
 		ack.Recipient = r.getRecipient()
 	}
-	return DeferredAck{ack: ack, link: r.lastLink, outputBytes: r.OutputBytes + uint64(len(r.Response))}
+	return DeferredAck{ack: ack, link: r.lastLink, outputBytes: r.OutputBytes + uint64(len(r.Response)),
+		session: r.session, settlement: r.getSettlement(), isKeyless: r.isKeyless()}
 }
 
 // DeferAck is for an Output.Finish that only buffers the response. If isDeferred, the worker keeps
@@ -119,13 +133,23 @@ func (r *Request) DeferAck() (deferred DeferredAck, isDeferred bool) {
 	return deferred, r.isAckDeferred
 }
 
-// QueueDeferredAck takes the result of DeferAck. The worker releases the output only if all of it isWritten.
+// QueueDeferredAck takes the result of DeferAck. The worker releases the output only if all of it isWritten. The
+// ticket is settled either way, because a client that stops reading may have all but the last byte.
 func (w *WorkerClient) QueueDeferredAck(deferred DeferredAck, isWritten bool) {
-	deferred.ack.IsFetched = isWritten
+	deferred.ack.IsFetched, deferred.ack.IsCommitted = isWritten, !isWritten
 	w.queueFinalAck(deferred)
 }
 
 func (w *WorkerClient) queueFinalAck(final DeferredAck) {
+	if final.settlement == settlementNone {
+		w.sendFinalAck(&final)
+	} else {
+		final.session.settlements.add(final)
+		w.nextTick = min(w.nextTick, w.now+busyTickInterval)
+	}
+}
+
+func (w *WorkerClient) sendFinalAck(final *DeferredAck) {
 	link := final.link
 	if link != nil && link.closed {
 		link = w.links.byName[link.name]
@@ -142,6 +166,8 @@ func (r *Request) releasesOutput() bool {
 		return false
 	case r.Status.Outcome.Cause != protocol.CodeNone: // The ticket may have failed although its job completed.
 		return r.call.hasReportedCompletion()
+	case r.Status.IsCredited:
+		return true
 	case r.Async:
 		return false
 	case r.abandoned: // An error, and the head of a response that was cut, give the client the request ID.

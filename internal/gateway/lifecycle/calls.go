@@ -48,6 +48,7 @@ type ticketOwner interface {
 	finishRequest(request *Request, reason EndReason)
 	reportAssignment(request *Request, kind protocol.ReportKind, outcome protocol.Outcome)
 	reportReached(request *Request)
+	verifyStatus(request *Request, failure protocol.ReadFailure)
 	shedUntil(key poolKey, until time.Duration)
 }
 
@@ -209,7 +210,7 @@ func (w *WorkerClient) sendDispatch(request *Request, body []byte) {
 		Assignment:     request.Status.Assignment,
 		Endpoint:       request.Endpoint,
 		Stream:         request.Attempt.Stream,
-		IsKeyless:      request.Attempt.GeneratedID && !request.Async,
+		IsKeyless:      request.isKeyless(),
 		IsAwaited:      !request.Async && !request.abandoned,
 		Size:           request.Attempt.Size,
 		MaxInputTokens: request.Attempt.MaxInputTokens,

@@ -274,9 +274,9 @@ func (m *Machine) interruptRequests(now time.Duration, interruptRequest func(*Re
 	m.flushAcks()
 }
 
-// IsStopped reports whether every shard has acknowledged the final Counts.
+// IsStopped reports whether every shard has acknowledged the settlements and the final Counts.
 func (m *Machine) IsStopped() bool {
-	return !slices.ContainsFunc(
+	return m.isSettled() && !slices.ContainsFunc(
 		m.sessions,
 		func(s *session) bool { return !s.counter.final || len(s.counter.unacknowledged) > 0 },
 	)

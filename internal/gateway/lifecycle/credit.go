@@ -48,7 +48,9 @@ type sendCredit struct {
 }
 
 type unacknowledgedBatch struct {
-	sentAt time.Duration // in uptime
+	monotonicSentAt time.Duration
+	settlementCount int
+	sentAt          time.Duration // in uptime
 	// requestCount includes bestEffortCount, and not lookupCount.
 	requestCount, bestEffortCount, lookupCount int
 }

@@ -29,6 +29,7 @@ type sentBatch struct {
 // harness drives a Machine in virtual time. Its guards answer Pings, publish the
 // catalog and acknowledge batches; each test supplies the Updates and the workers' replies.
 type harness struct {
+	hasUnreadInput bool
 	*Machine
 	t      *testing.T
 	time   time.Duration
@@ -382,3 +383,5 @@ func (h *harness) Finish(request *Request) {
 	require.Nil(h.t, request.Attachment, "Finish was called twice")
 	request.Attachment, h.finished = "finished", append(h.finished, request)
 }
+
+func (h *harness) ConfirmClient(*Request) bool { return !h.hasUnreadInput }

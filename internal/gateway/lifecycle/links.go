@@ -154,7 +154,7 @@ func (w *WorkerClient) tickLinks() {
 	}
 	ownDelay := w.getOwnDelay()
 	for _, link := range w.links.all {
-		if link.acks.isDue || w.now-link.usedAt > maxAckIdleTime {
+		if link.acks.isFlushDue(w.now) {
 			w.links.flushAcks(link)
 		}
 		if !link.connected || len(link.calls) > 0 || link.suspected {

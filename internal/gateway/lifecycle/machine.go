@@ -75,6 +75,8 @@ type Output interface {
 	GetOutputRoom(*Request) int
 	// GetMaxChunkBytes returns the largest part that the client may be given at once, or 0 for a whole block.
 	GetMaxChunkBytes(*Request) int
+	// ConfirmClient reports whether all the client's input from before the first call has been read, without a disconnect.
+	ConfirmClient(*Request) bool
 	// Deliver passes the next part of a stream, or of a completed response that is longer than
 	// protocol.OutputBlockBytes. Request.StreamedBytes does not yet count it.
 	Deliver(*Request, []byte)

@@ -35,11 +35,13 @@ const (
 type phase uint8
 
 const (
-	phaseParked    phase = iota // waits for a fresh catalog
-	phaseUndecided              // waits for the answer to its Attempt or Query
-	phasePolling                // waits to repeat its Query
-	phaseHolding                // holds an open ticket
-	phaseFetching               // has its outcome and waits for the worker's output
+	phaseParked           phase = iota // waits for a fresh catalog
+	phaseUndecided                     // waits for the answer to its Attempt or Query
+	phasePolling                       // waits to repeat its Query
+	phaseHolding                       // holds an open ticket
+	phaseFetching                      // has its outcome and waits for the worker's output
+	phaseVerifying                     // waits for the answer whether its closed ticket is credited
+	phaseConfirmingClient              // has its answer and waits for Output.ConfirmClient
 	phaseFinished
 )
 
@@ -127,9 +129,12 @@ type Request struct {
 	stop protocol.StopReason
 	// nextReplicaQueryAt is the earliest time of the next protocol.RedirectQuery.
 	nextReplicaQueryAt time.Duration
-	// deadline ends phaseParked, phaseUndecided and phasePolling.
+	// leaseStart is that of the session at the last Update. readFailure is what phaseVerifying reports.
+	leaseStart  time.Duration
+	readFailure protocol.ReadFailure
+	// deadline ends phaseParked, phaseUndecided, phasePolling and phaseVerifying.
 	deadline time.Duration
-	// minExpiryUptime must also have passed to end phaseParked or phaseUndecided.
+	// minExpiryUptime must also have passed to end any of them but phasePolling.
 	minExpiryUptime time.Duration
 	call            call
 	// lastLink is the latest link that carried a call. hasRead says that any call has sent a Read.

@@ -46,6 +46,9 @@ type session struct {
 	first, last *Request
 	pending     pendingItems
 	counter     shedCounter
+	settlements settlementQueue
+	// leaseStart is when the latest acknowledged batch was sent; see protocol.DeliveryLease.
+	leaseStart time.Duration
 	// attemptQuota has the undecided best-effort attempts, and lookupQuota the
 	// requests that are shed unless their request IDs are taken.
 	attemptQuota, lookupQuota quota
@@ -129,6 +132,7 @@ func enqueue[T any](m *Machine, s *session, list *[]T, item T) {
 // openSession starts a new epoch on route and restates what the gateway holds. A nil route closes the session.
 func (m *Machine) openSession(s *session, route *Guard) {
 	s.pending = pendingItems{}
+	s.settlements.sentCount = 0
 	s.credit.clearBatches()
 	s.search.restart(m.uptime)
 	s.open = route != nil
@@ -182,6 +186,7 @@ func (m *Machine) HandleReply(now time.Duration, reply *protocol.ShardReply) {
 	if acknowledged > 0 {
 		s.lastRoundTrip = m.uptime - s.credit.batches[acknowledged-1].sentAt
 		s.roundTrip += (s.lastRoundTrip - s.roundTrip) / 8
+		m.commitSettlements(s, s.credit.batches[:acknowledged])
 	}
 	m.updateCredit(s, int(reply.Credit), acknowledged)
 	s.weight = int(reply.Weight)
@@ -235,7 +240,8 @@ func (m *Machine) tickSession(s *session) {
 	if !s.restatement.isComplete() && !s.isStalled() {
 		m.continueRestatement(s)
 	}
-	if m.needsHeartbeat(s, 0) {
+	s.needsBatch = s.needsBatch || s.settlements.isDue
+	if s.needsBatch || m.needsHeartbeat(s, 0) {
 		m.hasPendingItems = true
 	}
 }
@@ -268,6 +274,7 @@ func (m *Machine) sendBatch(s *session) {
 	batch.Reports = takeItems(&pending.reports, &room)
 	s.recordReportsSent(m.now)
 	batch.Releases = takeItems(&pending.releases, &room)
+	settlementCount := s.settlements.addToBatch(batch, &room)
 	batch.Attempts = batch.Attempts[:0]
 	batch.Queries = batch.Queries[:0]
 	requestRoom := min(room, s.credit.getInFloorRoom())
@@ -302,7 +309,8 @@ func (m *Machine) sendBatch(s *session) {
 	batch.Synchronized = s.synchronized
 	m.output.SendToGuard(s.route, protocol.FrameShardRequest, batch)
 	s.sentCount, s.lastSentAt = s.sentCount+1, m.now
-	s.credit.addBatch(unacknowledgedBatch{m.uptime, requestCount, requestCount - inFloorCount, lookupCount})
+	s.credit.addBatch(unacknowledgedBatch{
+		m.now, settlementCount, m.uptime, requestCount, requestCount - inFloorCount, lookupCount})
 	m.statistics.Batches++
 }
 

@@ -33,6 +33,11 @@ func (m *Machine) Advance(now time.Duration) time.Duration {
 	if m.hasPendingItems && now >= m.nextFlush {
 		m.flushSessions()
 	}
+	return m.GetNextAdvance()
+}
+
+// GetNextAdvance returns the time of the next Advance, which WorkerClient.QueueDeferredAck can bring forward.
+func (m *Machine) GetNextAdvance() time.Duration {
 	if m.hasPendingItems {
 		return min(m.nextTick, m.nextFlush)
 	}
@@ -58,7 +63,7 @@ func (m *Machine) runTick() {
 
 func (m *Machine) getTickInterval() time.Duration {
 	switch {
-	case m.requests.count > 0 || slices.ContainsFunc(m.sessions, m.isRecovering):
+	case m.requests.count > 0 || slices.ContainsFunc(m.sessions, m.isRecovering) || !m.isSettled():
 		return busyTickInterval
 	// Frequent ticks measure the stalls of a starved gateway, which may get no traffic.
 	case !m.isFresh() || m.now-m.delay.stalledAt < delayPeakTime:

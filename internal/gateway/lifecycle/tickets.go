@@ -104,6 +104,8 @@ func (m *Machine) restateRequest(request *Request) {
 			enqueue(m, s, &s.pending.reports, request.call.report)
 		}
 		m.reportAbsence(request)
+	case request.phase == phaseVerifying:
+		m.sendVerification(request)
 	case request.phase != phaseUndecided:
 	case request.Kind != KindExecute:
 		kinds := [...]protocol.QueryKind{
@@ -161,7 +163,7 @@ func (m *Machine) detachClient(now time.Duration, request *Request, hasLeftStrea
 	request.abandoned, request.abandonedAt = true, m.clock.Now(now)
 	request.Wait = 0
 	switch {
-	case request.Kind == KindLookup || request.phase == phaseFetching:
+	case request.Kind == KindLookup || request.phase >= phaseFetching:
 		m.finishRequest(request, EndUnavailable)
 		return
 	case request.Kind != KindExecute || request.stop != protocol.StopNone:
@@ -199,6 +201,8 @@ func (m *Machine) handleUpdate(s *session, update *protocol.Update) {
 		if isOpen(update.State) {
 			enqueue(m, s, &s.pending.releases, protocol.Release{Handle: update.Handle, Ticket: update.Decision})
 		}
+	case request.session == s && request.phase == phaseVerifying:
+		m.handleVerification(request, update)
 	case request.session != s || (request.phase != phaseUndecided && request.phase != phaseHolding):
 	case update.IsRedirected:
 		m.followRedirect(request, update)
@@ -262,6 +266,7 @@ func (m *Machine) handleTicketState(request *Request, update *protocol.Update) {
 	status.Worker = update.Worker
 	status.Assignment = update.Assignment
 	status.Outcome = update.Outcome
+	request.setSettlementState(update)
 	if update.LoggedLatency > 0 {
 		status.LoggedLatency, status.Conforming = update.LoggedLatency, update.Conforming
 	}
@@ -288,6 +293,12 @@ func (m *Machine) handleTicketState(request *Request, update *protocol.Update) {
 }
 
 func (m *Machine) finishRequest(request *Request, reason EndReason) {
+	if reason == EndAnswered && m.postponeAnswer(request) {
+		return
+	}
+	if request.Status.IsCredited {
+		request.HasOutput, request.IsOutputUnavailable, request.Response = false, false, nil
+	}
 	if request.Kind == KindExecute && request.phase <= phaseUndecided &&
 		(reason == EndShed || reason == EndUnavailable) {
 		m.countUndecided(request, reason)
@@ -396,6 +407,10 @@ func (m *Machine) tickWaiting(request *Request) {
 		m.restateRequest(request)
 	case request.phase == phaseFetching:
 		m.Workers.tickFetch(request)
+	case request.phase == phaseVerifying:
+		m.tickVerification(request)
+	case request.phase == phaseConfirmingClient:
+		m.finishRequest(request, EndAnswered)
 	case request.phase == phaseHolding:
 		m.Workers.tickCall(request)
 	}

@@ -142,7 +142,9 @@ func (w *WorkerClient) HandleChunk(now time.Duration, link *Link, chunk *protoco
 		return
 	}
 	link.reads.recordAnswer(now)
-	if request != nil {
+	if request != nil && w.mayBeCredited(request) {
+		w.machine.verifyStatus(request, protocol.ReadFailureNone)
+	} else if request != nil {
 		w.handleReadAnswer(request, chunk)
 	}
 	w.sendReads(link)
@@ -211,7 +213,7 @@ func (w *WorkerClient) deliverChunk(request *Request, chunk *protocol.Chunk) {
 // needsOutput reports whether the answer about a closed ticket includes output that a worker may have.
 func (r *Request) needsOutput() bool {
 	outcome := &r.Status.Outcome
-	if r.HasOutput || r.abandoned || r.Async || r.Status.Worker == 0 {
+	if r.HasOutput || r.abandoned || r.Async || r.Status.Worker == 0 || r.Status.IsCredited {
 		return false
 	} else if r.Kind != KindExecute {
 		return outcome.Cause == protocol.CodeNone && !r.Status.Stream || outcome.BackendStatus != 0

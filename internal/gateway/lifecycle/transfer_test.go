@@ -149,7 +149,7 @@ func TestSmallResultIsAcknowledgedByTheNextDispatch(t *testing.T) {
 	h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
 	h.sendResult(h.startRunning(request), protocol.Result{Body: []byte("answer")})
 	h.update(request, completedOnWorker1)
-	h.runFor(10 * time.Second)
+	h.runFor(maxAckDelay - 100*time.Millisecond)
 	h.assign(h.submit(newRequest(assuredTenant)), 1, 2)
 	require.Equal(t, []protocol.Ack{{Ticket: 50, Tenant: assuredTenant, IsFetched: true}}, h.getLastDispatch().Acks)
 	require.Zero(t, h.ackMessageCount)

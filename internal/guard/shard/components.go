@@ -30,6 +30,7 @@ type volatileState struct {
 
 	// Each component refers only to earlier ones, and none to the Leader.
 	evictor    evictor
+	settler    settler
 	redirector redirector
 	restorer   restorer
 	notifier   notifier
@@ -47,12 +48,17 @@ type volatileState struct {
 func (l *Leader) resetVolatileState() {
 	l.volatileState = volatileState{
 		scheduler: l.supervisor.isolated,
-		sessions:  sessionTable{log: &l.log, byGateway: map[protocol.Incarnation]*session{}},
-		tickets:   ticketTable{ledger: l.ledger},
+		sessions: sessionTable{log: &l.log, byGateway: map[protocol.Incarnation]*session{},
+			expiredReceivedAt: map[protocol.Incarnation]time.Duration{}},
+		tickets: ticketTable{ledger: l.ledger},
 	}
 	l.evictor = evictor{
 		shard: l.config.Shard, step: &l.step, ledger: l.ledger, admitter: l.admitter, log: &l.log,
 		generationSize: l.config.GenerationSize,
+	}
+	l.settler = settler{
+		step: &l.step, ledger: l.ledger, log: &l.log, sessions: &l.sessions, evictor: &l.evictor,
+		holders: map[protocol.WorkerID]resultHolder{},
 	}
 	l.redirector = redirector{ledger: l.ledger, sessions: &l.sessions}
 	l.restorer = restorer{
@@ -70,7 +76,7 @@ func (l *Leader) resetVolatileState() {
 	}
 	l.holds = holdHandler{
 		step: &l.step, admitter: l.admitter, log: &l.log, sessions: &l.sessions, tickets: &l.tickets,
-		notifier: &l.notifier, reviewer: &l.reviewer,
+		notifier: &l.notifier, reviewer: &l.reviewer, settler: &l.settler,
 	}
 	l.reports = reportHandler{
 		step: &l.step, scheduler: l.scheduler, tickets: &l.tickets, workers: &l.workers, notifier: &l.notifier,
@@ -78,12 +84,12 @@ func (l *Leader) resetVolatileState() {
 	}
 	l.queries = queryHandler{
 		step: &l.step, ledger: l.ledger, admitter: l.admitter, log: &l.log, sessions: &l.sessions, tickets: &l.tickets,
-		notifier: &l.notifier, reviewer: &l.reviewer, redirector: &l.redirector,
+		notifier: &l.notifier, reviewer: &l.reviewer, redirector: &l.redirector, settler: &l.settler,
 	}
 	l.decider = decider{
 		step: &l.step, ledger: l.ledger, admitter: l.admitter, log: &l.log, scheduler: l.scheduler,
 		sessions: &l.sessions, tickets: &l.tickets, notifier: &l.notifier, assigner: &l.assigner, holds: &l.holds,
-		restorer: &l.restorer, redirector: &l.redirector,
+		restorer: &l.restorer, redirector: &l.redirector, settler: &l.settler,
 	}
 	l.prefetcher = prefetcher{ledger: l.ledger, scheduler: l.scheduler, sessions: &l.sessions, tickets: &l.tickets}
 }

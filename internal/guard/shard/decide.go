@@ -32,6 +32,7 @@ type decider struct {
 	holds      *holdHandler
 	restorer   *restorer
 	redirector *redirector
+	settler    *settler
 }
 
 // findDecided returns an earlier session's decision on an attempt, or nil. gateway may be nil.
@@ -95,7 +96,7 @@ func (d *decider) handleAttempt(from *session, batch *Batch, index int) {
 		d.holds.holdTicket(from, attempt.Handle, d.tickets.get(prior.Index))
 	default:
 		update := d.sessions.addUpdate(from, attempt.Handle)
-		describeClosed(update, prior.Closed)
+		d.settler.describeClosed(update, prior.Closed, true)
 		update.Replayed = true
 	}
 }

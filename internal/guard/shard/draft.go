@@ -24,10 +24,11 @@ type Draft struct {
 	schedulerFault error
 
 	// The frequent records are stored here, which saves allocating each.
-	gateways  []record.Gateway
-	decisions []record.Decision
-	assigns   []record.Assign
-	outcomes  []record.Outcome
+	gateways   []record.Gateway
+	decisions  []record.Decision
+	assigns    []record.Assign
+	outcomes   []record.Outcome
+	deliveries []record.Delivery
 
 	buffers    [][]byte // by entry
 	replyBytes int      // of the last Encode
@@ -71,6 +72,7 @@ func (d *Draft) reset() {
 	d.decisions = d.decisions[:0]
 	d.assigns = d.assigns[:0]
 	d.outcomes = d.outcomes[:0]
+	d.deliveries = d.deliveries[:0]
 }
 
 // addReply takes over reply.Updates, and returns an empty buffer in exchange.

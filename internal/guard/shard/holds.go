@@ -16,6 +16,7 @@ type holdHandler struct {
 	tickets  *ticketTable
 	notifier *notifier
 	reviewer *reviewer
+	settler  *settler
 }
 
 // addHolder makes an attempt a holder, and reports whether another attempt created the ticket.
@@ -46,6 +47,9 @@ func (h *holdHandler) holdTicket(from *session, handle uint64, open *ticket) {
 
 // handleWatch restores a hold. After an election most tickets are as their gateways know them, and need no update.
 func (h *holdHandler) handleWatch(from *session, watch *protocol.Watch, archived *requestid.Entry) {
+	if watch.ReadFailure != protocol.ReadFailureNone {
+		h.settler.handleReadFailure(watch)
+	}
 	if open := h.tickets.find(watch.Ticket); open != nil && watch.Assignment != 0 && watch.Assignment == open.assignment {
 		h.addHolder(from, watch.Handle, open)
 	} else {
@@ -59,7 +63,7 @@ func (h *holdHandler) resumeHold(from *session, handle uint64, id protocol.Decis
 	case prior.Open != nil && prior.Open.ID == id:
 		h.holdTicket(from, handle, h.tickets.get(prior.Index))
 	case prior.Closed != nil && prior.Closed.Ticket == id:
-		describeClosed(h.sessions.addUpdate(from, handle), prior.Closed)
+		h.settler.describeClosed(h.sessions.addUpdate(from, handle), prior.Closed, false)
 	default:
 		// The request ID is past its retention, or a later ticket has it. Any cause stated here could contradict what
 		// other observers saw. The gateway asks again with protocol.NewFreedTicketKey.

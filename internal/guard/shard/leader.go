@@ -219,6 +219,7 @@ func (l *Leader) runStep(input *Input) {
 	}
 	l.handleBatch(input.Batch, hasLease)
 	l.reviewer.reviewPendingTickets()
+	l.settler.sweepTickets(elapsedStep)
 	l.endStep()
 }
 
@@ -255,6 +256,7 @@ func (l *Leader) setCatalog(current *catalog.Catalog) {
 	}
 	if previous == nil || !catalog.IsSameList(previous.Workers, current.Workers) {
 		l.workers.setCatalog(current)
+		l.settler.workersVersion++
 	}
 	l.scheduler.now = l.ledger.Time
 	isNew := l.supervisor.selectScheduler(l.step.elapsed)

@@ -61,6 +61,8 @@ func (w *logWriter) tryAppend(next record.Record) error {
 		w.logGateway()
 	case *record.Attach:
 		w.logGateway()
+	case *record.Delivery:
+		w.entryBytes += typicalRecordBytes / 4 * len(next.Tickets)
 	case *record.Plans:
 		for _, plan := range next.Plans {
 			w.entryBytes += 2 * typicalRecordBytes * len(plan.Contracts)

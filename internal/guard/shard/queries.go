@@ -19,6 +19,7 @@ type queryHandler struct {
 	notifier   *notifier
 	reviewer   *reviewer
 	redirector *redirector
+	settler    *settler
 }
 
 func (h *queryHandler) handleQuery(from *session, query protocol.Query, prior admission.Prior) {
@@ -40,7 +41,7 @@ func (h *queryHandler) handleQuery(from *session, query protocol.Query, prior ad
 	case prior.Open != nil:
 		h.notifier.describeOpen(update, h.tickets.get(prior.Index))
 	case prior.Closed != nil:
-		describeClosed(update, prior.Closed)
+		h.settler.describeClosed(update, prior.Closed, !prior.Closed.Stream) // A lookup returns no stream.
 	default:
 		update.State = protocol.StateNotFound
 	}
@@ -68,7 +69,7 @@ func (h *queryHandler) replyUsage(to *session, query protocol.Query) {
 	for _, model := range h.step.catalog.Models {
 		if account, found := h.ledger.FindAccount(query.Key.Tenant(), model.ID); found {
 			for class, usage := range h.ledger.GetAccounts()[account].Usage {
-				if usage.Requests > 0 {
+				if usage != (protocol.Usage{}) {
 					reply.Rows = append(reply.Rows, protocol.UsageRow{Model: model.ID, Class: protocol.Class(class), Usage: usage})
 				}
 			}

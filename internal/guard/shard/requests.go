@@ -22,6 +22,7 @@ func (l *Leader) handleRequest(from *session, batch *Batch, index int) {
 	archived := batch.Archived[offset.lookup:]
 	from.decidedBelow = request.DecidedBelow
 	l.prefetcher.prefetchAdmissions(batch, offset.proposal, batch.offsets[index+1].proposal)
+	l.settler.handleSettlements(from, request)
 	for index := range request.Watches {
 		l.prefetcher.prefetchWatches(request.Watches[index:])
 		l.holds.handleWatch(from, &request.Watches[index], &archived[index])

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -24,12 +25,14 @@ type session struct {
 
 // sessionTable has the gateways' sessions, and builds their replies.
 type sessionTable struct {
-	log              *logWriter
-	byGateway        map[protocol.Incarnation]*session
-	ordered          []*session // by creation, since the order of a map is random
-	dirty            []*session // need a reply in this step
-	nextWeightUpdate time.Duration
-	nextRouteReview  time.Duration
+	log       *logWriter
+	byGateway map[protocol.Incarnation]*session
+	ordered   []*session // by creation, since the order of a map is random
+	dirty     []*session // need a reply in this step
+	// expiredReceivedAt has the lastReceivedAt of recently expired sessions.
+	expiredReceivedAt map[protocol.Incarnation]time.Duration
+	nextWeightUpdate  time.Duration
+	nextRouteReview   time.Duration
 }
 
 // acceptRequest returns the request's session if it is the next batch of it.
@@ -119,7 +122,17 @@ func (t *sessionTable) expireSessions(elapsed time.Duration) {
 		current.expired = elapsed-current.lastReceivedAt > protocol.SessionTimeout
 		if current.expired {
 			delete(t.byGateway, current.reply.Gateway)
+			t.recordExpiry(current, elapsed)
 		}
 		return current.expired
 	})
+}
+
+// recordExpiry keeps the time of an expired session's last batch for protocol.DeliveryTimeout. A gateway without
+// such a time has been silent for longer, or for this whole leadership.
+func (t *sessionTable) recordExpiry(expired *session, elapsed time.Duration) {
+	maps.DeleteFunc(t.expiredReceivedAt, func(_ protocol.Incarnation, receivedAt time.Duration) bool {
+		return elapsed-receivedAt > protocol.DeliveryTimeout
+	})
+	t.expiredReceivedAt[expired.reply.Gateway] = expired.lastReceivedAt
 }

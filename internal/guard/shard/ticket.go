@@ -81,8 +81,9 @@ func (a *assigner) closeTicket(open *ticket, outcome *protocol.Outcome) {
 		// The DELETE came first, so a retry must not run the request.
 		outcome.Cause, outcome.BackendStatus = protocol.CodeCancelled, 0
 	}
-	a.notifier.notifyOutcome(open, outcome)
 	logged := appendZero(&a.log.outcomes)
+	logged.IsKeyless, outcome.IsKeyless = outcome.IsKeyless, false
+	a.notifier.notifyOutcome(open, outcome)
 	logged.Ticket, logged.Outcome = a.tickets.getState(open).ID, *outcome
 	a.log.append(logged)
 	a.scheduler.deferFinish(open.job, outcome)

@@ -34,6 +34,7 @@ func describeClosed(update *protocol.Update, closed *requestid.Entry) {
 	update.Model = closed.Model
 	update.Stream = closed.Stream
 	update.Worker, update.Outcome = closed.Worker, closed.GetOutcome()
+	update.IsCredited = closed.IsCredited
 }
 
 // notifier tells gateways the state of a ticket.
@@ -73,6 +74,7 @@ func (n *notifier) notifyOutcome(open *ticket, outcome *protocol.Outcome) {
 			update, state := n.sessions.addUpdate(holder.session, holder.handle), n.tickets.getState(open)
 			describeTicket(update, open, state)
 			update.State, update.Outcome = protocol.StateClosed, *outcome
+			update.IsUnsettled = outcome.Cause == protocol.CodeNone
 			if state.Class == protocol.Assured {
 				update.LoggedLatency = max(outcome.GetLatency(state.Arrival, n.step.now), time.Microsecond)
 				update.Conforming = state.Conforming

@@ -74,6 +74,7 @@ type Totals struct {
 	Refused   [codeCount]uint64
 	Shed      [codeCount]uint64
 	Outcomes  [codeCount]uint64
+	Credits   [codeCount]uint64 // by cause
 	Overrides [protocol.OverrideCount]uint64
 	// Proposed counts the decisions that had a proposal.
 	Proposed uint64
@@ -81,8 +82,8 @@ type Totals struct {
 	// Latency is by class, from arrival to the completion, or to the first token of a stream.
 	Latency [2]Histogram
 
-	OpenTickets     int
-	LearnerFallback bool
+	OpenTickets, UnsettledTickets int
+	LearnerFallback               bool
 }
 
 // latencyWindow holds the latencies of the tickets that completed in one window.
@@ -122,7 +123,7 @@ func (c *Collector) Reset(state *ledger.Ledger) {
 	c.rates = rateMeter{}
 	c.lateStreams = map[protocol.DecisionID]bool{}
 	c.plans = state.Plans
-	c.OpenTickets = state.GetOpenTicketCount()
+	c.OpenTickets, c.UnsettledTickets = state.GetOpenTicketCount(), len(state.GetUnsettledTickets())
 	c.LearnerFallback = state.LearnerFallback
 	c.firstWindow = state.Time.Add(protocol.MaxAttemptLead).Window() + 1
 	c.restoredAt = state.Time
@@ -149,6 +150,8 @@ func (c *Collector) Apply(state *ledger.Ledger, next record.Record) error {
 		c.countDecision(state, next)
 	case *record.Outcome:
 		c.countOutcome(state, &closing, &next.Outcome)
+	case *record.Credit:
+		c.selectTotals(state).Credits[min(next.Cause, protocol.CodeCount-1)]++
 	case *record.Gateway:
 		c.gateway = next.Incarnation
 		c.rates.advanceTo(state.Time)
@@ -158,7 +161,7 @@ func (c *Collector) Apply(state *ledger.Ledger, next record.Record) error {
 	case *record.Plans:
 		c.extendPlans(state)
 	}
-	c.OpenTickets = state.GetOpenTicketCount()
+	c.OpenTickets, c.UnsettledTickets = state.GetOpenTicketCount(), len(state.GetUnsettledTickets())
 	c.LearnerFallback = state.LearnerFallback
 	return nil
 }

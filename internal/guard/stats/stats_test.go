@@ -336,7 +336,7 @@ func TestRequestsBeforeTheProcessStartAreInNoCounter(t *testing.T) {
 	r.endTicket(r.startTicket(false), protocol.Outcome{})
 	openTicket := r.startTicket(false)
 	r.advance(time.Second, newShed(start, 1, 7))
-	require.Equal(t, stats.Totals{OpenTickets: 1}, r.summarize().Totals)
+	require.Equal(t, stats.Totals{OpenTickets: 1, UnsettledTickets: 1}, r.summarize().Totals)
 
 	r.advance(time.Second, newShed(start+1, 1, 2))
 	r.endTicket(openTicket, protocol.Outcome{})

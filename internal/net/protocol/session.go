@@ -16,7 +16,7 @@ import (
 // sequence numbers, when it changes route, and after MaxAttemptAge without a
 // reply. In a new session it sends an Attempt (Resent) for each undecided attempt,
 // a Watch for each ticket that it holds, and its unanswered Reports, cancelling
-// Releases, Queries and Counts; the batch that completes this, and each later one,
+// Releases, Queries, Counts and settlements; the batch that completes this, and each later one,
 // has Synchronized set. The leader then drops every hold that was not restated.
 // Until then, the attempt that created an assigned ticket counts as its holder,
 // so its Watch may come seconds later. That holder gets no Update before its Watch.
@@ -32,6 +32,8 @@ const (
 	SessionTimeout = time.Second
 	// DeliveryTimeout is the silence after which a gateway counts as dead for its requests without an Idempotency-Key.
 	DeliveryTimeout = 30 * time.Second
+	// DeliveryLease is how long after it sent a batch a gateway may act on the reply that such a request is not credited.
+	DeliveryLease = DeliveryTimeout / 2
 	// MaxCatalogAge is the age up to which a gateway's catalog is fresh. An older one admits
 	// and refuses nothing, which bounds how long a revoked key still works, and a new one is unknown.
 	MaxCatalogAge = time.Second
@@ -79,6 +81,17 @@ type ShardRequest struct {
 	Attempts  []Attempt
 	Queries   []Query
 	Counts    []Counts
+	// Delivered settles the tickets whose results were written to a client, or in part to one that then left.
+	// Undelivered asks for the credit of keyless tickets whose clients left before any output.
+	Delivered, Undelivered []DecisionID
+}
+
+// CodeTickets codes each of tickets as the difference from the previous one, and the first as that from base.
+func CodeTickets(c *codec.Coder, tickets *[]DecisionID, base DecisionID) {
+	codec.SliceFunc(c, tickets, func(c *codec.Coder, ticket *DecisionID) {
+		codec.Delta(c, ticket, base)
+		base = *ticket
+	})
 }
 
 // Code implements codec.Codable.
@@ -94,6 +107,8 @@ func (r *ShardRequest) Code(c *codec.Coder) {
 	codec.Slice(c, &r.Attempts)
 	codec.Slice(c, &r.Queries)
 	codec.Slice(c, &r.Counts)
+	CodeTickets(c, &r.Delivered, 0)
+	CodeTickets(c, &r.Undelivered, 0)
 }
 
 // Attempt asks for a decision on one HTTP request. If the request is admitted,
@@ -191,13 +206,26 @@ func (s *RequestSize) Code(c *codec.Coder) {
 	}
 }
 
-// Watch restates a hold in a new session. It is answered with the current state, unless the
-// ticket still has Assignment.
+// ReadFailure says why a gateway got no result for the client of a completed ticket.
+type ReadFailure uint8
+
+// The failures.
+const (
+	ReadFailureNone ReadFailure = iota
+	// ReadUnavailable says that a holder of the result could not be reached.
+	ReadUnavailable
+	// ReadAbsent says that no holder has the result, or ever will.
+	ReadAbsent
+)
+
+// Watch restates a hold in a new session, or asks whether a closed ticket is credited. It is answered with the
+// current state, unless the ticket still has Assignment.
 type Watch struct {
-	Handle     uint64
-	Ticket     DecisionID
-	Assignment AssignmentID // of the last Update, or 0
-	Key        RequestKey
+	Handle      uint64
+	Ticket      DecisionID
+	Assignment  AssignmentID // of the last Update, or 0
+	Key         RequestKey
+	ReadFailure ReadFailure
 }
 
 // Code implements codec.Codable.
@@ -206,6 +234,7 @@ func (w *Watch) Code(c *codec.Coder) {
 	codec.Uint(c, &w.Ticket)
 	codec.Uint(c, &w.Assignment)
 	codec.Array(c, w.Key[:])
+	codec.Uint(c, &w.ReadFailure)
 }
 
 // ReportKind says what became of an assignment.
@@ -505,6 +534,9 @@ type Update struct {
 	Worker     WorkerID
 	Assignment Assignment // with StateAssigned
 	Outcome    Outcome    // with StateRefused (Cause only) and StateClosed
+	// IsUnsettled says that the leader must learn what becomes of a completion's result. IsCredited says that the
+	// result is lost and must not be served, and that Outcome's bill is reversed.
+	IsUnsettled, IsCredited bool
 	// LoggedLatency is the latency that the log shows, at least 1 µs. It and Conforming
 	// are set only for the holders of an assured ticket, at the moment when it closes.
 	LoggedLatency time.Duration
@@ -525,7 +557,7 @@ func (u *Update) Code(c *codec.Coder) {
 	codec.Int(c, &u.Window)
 	codec.Uint(c, &u.Class)
 	codec.Uint(c, &u.Model)
-	codec.Flags(c, &u.Replayed, &u.Stream, &u.FloorFull, &u.IsRedirected, &u.Conforming)
+	codec.Flags(c, &u.Replayed, &u.Stream, &u.FloorFull, &u.IsRedirected, &u.Conforming, &u.IsUnsettled, &u.IsCredited)
 	if u.IsRedirected {
 		codec.Uint(c, &u.NextShard)
 		u.Redirect.Code(c)

@@ -178,6 +178,8 @@ type Outcome struct {
 	Billed bool
 	// Estimated is set for a bill whose token counts are lower bounds, because the model server gave none.
 	Estimated bool
+	// IsKeyless is a worker's statement that no client of a completion had its request ID. The leader clears it.
+	IsKeyless bool
 	// BackendStatus is a model server's own 4xx status, with CodeWorkerError; otherwise 0.
 	BackendStatus    uint16
 	PromptTokens     uint32
@@ -195,7 +197,7 @@ func (o *Outcome) FreesRequestID() bool { return o.NeverStarted && o.Cause != Co
 func (o *Outcome) Code(c *codec.Coder) {
 	codec.Uint(c, &o.Cause)
 	hasFirstContent := o.FirstContentTime != 0
-	codec.Flags(c, &o.NeverStarted, &o.Billed, &o.Estimated, &hasFirstContent)
+	codec.Flags(c, &o.NeverStarted, &o.Billed, &o.Estimated, &hasFirstContent, &o.IsKeyless)
 	codec.Uint(c, &o.BackendStatus)
 	codec.Uint(c, &o.PromptTokens)
 	codec.Uint(c, &o.CompletionTokens)

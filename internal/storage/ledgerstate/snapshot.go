@@ -13,6 +13,7 @@ import (
 // Version 1 has no retained generations, no Usage.EstimatedRequests and nothing about moves of tenants.
 // Version 3 adds the skipped decision IDs, Ticket.IsCancelRequested and RequestSize.EarlierReasoningTokens.
 // Version 4 adds RequestSize.MultibyteTokens and Gateway.IsFinal.
+// Version 5 adds Usage.CreditedRequests and the unsettled tickets.
 // A snapshot is always encoded in snapshotVersion.
 const (
 	firstSnapshotVersion     = 1
@@ -33,6 +34,7 @@ type Snapshot struct {
 
 	ownerships []catalog.Ownership
 	skipped    []decisionGap
+	unsettled  []Unsettled
 }
 
 // tableChunks are the entries of a requestid.Table, which are encoded as one slice.
@@ -83,6 +85,7 @@ func (s *State) Snapshot() *Snapshot {
 
 		ownerships: s.Ownerships,
 		skipped:    s.skipped,
+		unsettled:  slices.Clone(s.unsettled),
 	}
 	for _, table := range s.retained {
 		snapshot.retained = append(snapshot.retained, table.GetChunks())
@@ -110,6 +113,13 @@ func Restore(data []byte) (State, error) {
 		}
 		s.InsertTicket(&ticket)
 	}
+	for index := range snapshot.unsettled {
+		ticket := &snapshot.unsettled[index]
+		if int(ticket.Account) >= len(s.accounts) || ticket.Class > protocol.Assured {
+			return State{}, codec.ErrMalformed
+		}
+		s.InsertUnsettled(ticket)
+	}
 	for _, gateway := range snapshot.gateways {
 		s.gateways[gateway.Incarnation] = &gateway
 	}
@@ -136,6 +146,7 @@ func (s *Snapshot) Code(c *codec.Coder) {
 	// Indexes depend on where a replica restored from, so they are not stored.
 	s.tickets = slices.DeleteFunc(s.tickets, func(ticket Ticket) bool { return ticket.ID == 0 })
 	slices.SortFunc(s.tickets, func(a, b Ticket) int { return cmp.Compare(a.ID, b.ID) })
+	slices.SortFunc(s.unsettled, func(a, b Unsettled) int { return cmp.Compare(a.Ticket, b.Ticket) })
 	version := uint8(snapshotVersion)
 	codec.Uint(c, &version)
 	if version < firstSnapshotVersion || version > snapshotVersion {
@@ -165,12 +176,16 @@ func (s *Snapshot) Code(c *codec.Coder) {
 	if version >= skippedSnapshotVersion {
 		codec.Slice(c, &s.skipped)
 	}
+	if version > finalFlagSnapshotVersion {
+		codec.Slice(c, &s.unsettled)
+	}
 }
 
 // Encode is codec.Append to a buffer that rarely needs to grow.
 func (s *Snapshot) Encode() []byte {
 	const typicalEntryBytes, typicalTicketBytes = 52, 96
-	return codec.Append(make([]byte, 0, typicalEntryBytes*s.closed.countEntries()+typicalTicketBytes*len(s.tickets)), s)
+	capacity := typicalEntryBytes*s.closed.countEntries() + typicalTicketBytes*(len(s.tickets)+len(s.unsettled))
+	return codec.Append(make([]byte, 0, capacity), s)
 }
 
 func codeTicket(c *codec.Coder, ticket *Ticket) {

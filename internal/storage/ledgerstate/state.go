@@ -48,6 +48,8 @@ type WindowCounts struct {
 type Account struct {
 	Tenant protocol.TenantID
 	Model  protocol.ModelID
+	// unsettledCount counts its elements of State.unsettled.
+	unsettledCount uint32
 	// contracts has the contract, or nil, in each of the ledger's plans.
 	contracts []*catalog.Contract
 	Usage     [2]protocol.Usage // by class
@@ -134,6 +136,7 @@ type State struct {
 	skipped     []decisionGap // replaced, never modified
 	tickets     []Ticket      // by index
 	freeIndexes []int32
+	unsettled   []Unsettled
 	accounts    []Account
 	gateways    map[protocol.Incarnation]*Gateway
 	closed      *requestid.Table // the tickets closed since the last eviction
@@ -142,8 +145,8 @@ type State struct {
 	spare    *requestid.Table // for the next eviction, or nil
 
 	// A ticket's ID is its own hash, so tickets of about the same age share cache lines.
-	ticketsByID, ticketsByKey hashIndex
-	accountsByKey             hashIndex
+	ticketsByID, ticketsByKey    hashIndex
+	accountsByKey, unsettledByID hashIndex
 
 	prefetchKeys    []protocol.RequestKey
 	prefetchIndexes []int32
@@ -152,7 +155,8 @@ type State struct {
 // New returns an empty state.
 func New() State {
 	return State{gateways: map[protocol.Incarnation]*Gateway{}, closed: new(requestid.Table),
-		ticketsByID: newHashIndex(1), ticketsByKey: newHashIndex(1), accountsByKey: newHashIndex(1)}
+		ticketsByID: newHashIndex(1), ticketsByKey: newHashIndex(1), accountsByKey: newHashIndex(1),
+		unsettledByID: newHashIndex(1)}
 }
 
 // Clone returns an independent copy between two entries.
@@ -164,12 +168,14 @@ func (s *State) Clone() State {
 		skipped:       s.skipped,
 		tickets:       slices.Clone(s.tickets),
 		freeIndexes:   slices.Clone(s.freeIndexes),
+		unsettled:     slices.Clone(s.unsettled),
 		accounts:      slices.Clone(s.accounts),
 		gateways:      map[protocol.Incarnation]*Gateway{},
 		closed:        s.closed.Clone(),
 		ticketsByID:   s.ticketsByID.clone(),
 		ticketsByKey:  s.ticketsByKey.clone(),
 		accountsByKey: s.accountsByKey.clone(),
+		unsettledByID: s.unsettledByID.clone(),
 	}
 	for _, table := range s.retained {
 		clone.retained = append(clone.retained, table.Clone())

@@ -14,7 +14,7 @@ import (
 // Counts.Uncounted, Counts.LateResponses, Shed.IsOversized or Shed.MayBeDuplicate,
 // and have no Cancel record. Versions 1 to 4 never set RequestSize.MultibyteTokens.
 // Versions 1 to 5 have no Plans.ModelIDs, and no model ID of over 16 bits.
-// Versions 1 to 6 have no Credit record.
+// Versions 1 to 6 have no Credit or Delivery record and no Outcome.IsKeyless, and bill no failure but a cancellation.
 const (
 	firstFormatVersion  = 1
 	lastOldRulesVersion = 2
@@ -136,7 +136,8 @@ type recordStorage struct {
 
 func newRecord(recordKind kind) Record {
 	records := []Record{new(Gateway), new(Decision), new(Assign), new(Unassign), new(Attach),
-		new(Outcome), new(Counts), new(Plans), new(Evict), new(LearnerMode), new(Cancel), new(Credit)}
+		new(Outcome), new(Counts), new(Plans), new(Evict), new(LearnerMode), new(Cancel), new(Credit),
+		new(Delivery)}
 	return records[slices.IndexFunc(records, func(record Record) bool { return record.getKind() == recordKind })]
 }
 

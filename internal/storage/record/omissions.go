@@ -32,6 +32,8 @@ const (
 	omitNumbers omissions = 1
 	// omitStatus says that an Outcome is an exactly billed completion without BackendStatus or a first token.
 	omitStatus omissions = 1
+	// impliesKeyless says that an Outcome has IsKeyless.
+	impliesKeyless omissions = 2
 	// includesOwnerships says that a Plans record has Shard and Ownerships.
 	includesOwnerships omissions = 1
 	// includesModelIDs says that a Plans record has ModelIDs.
@@ -75,7 +77,7 @@ func (b *deltaBase) findOmissions(next Record) omissions {
 			outcome.Cause == protocol.CodeNone && outcome.Billed && !outcome.NeverStarted && outcome.BackendStatus == 0 &&
 				outcome.FirstToken == 0 && outcome.FirstContentTime == 0 && !outcome.Estimated,
 			omitStatus,
-		)
+		) | selectIf(next.IsKeyless, impliesKeyless)
 	}
 	return 0
 }

@@ -31,6 +31,7 @@ const (
 	kindLearnerMode
 	kindCancel
 	kindCredit
+	kindDelivery
 	kindCount
 )
 
@@ -173,12 +174,17 @@ func (r *Cancel) code(c *codec.Coder, base *deltaBase) {
 type Outcome struct {
 	Ticket  protocol.DecisionID
 	Outcome protocol.Outcome
+	// IsKeyless takes the place of Outcome.IsKeyless, which costs a byte.
+	IsKeyless bool
 }
 
 func (*Outcome) getKind() kind { return kindOutcome }
 func (r *Outcome) code(c *codec.Coder, base *deltaBase) {
 	codec.Delta(c, &r.Ticket, base.decision)
 	outcome := &r.Outcome
+	if c.IsDecoding() {
+		r.IsKeyless = base.omitted&impliesKeyless != 0
+	}
 	if base.omitted&omitStatus == 0 {
 		outcome.Code(c)
 		return

@@ -32,6 +32,8 @@ type Entry struct {
 	Cause                          protocol.Code
 	NeverStarted, Billed, Stream   bool
 	Estimated                      bool
+	// IsCredited says that the result was lost, and the bill reversed.
+	IsCredited bool
 }
 
 // GetOutcome returns the ticket's outcome, without its durations.
@@ -65,7 +67,7 @@ func (e *Entry) CodeValue(c *codec.Coder) {
 	codec.Uint(c, &e.Model)
 	codec.Uint(c, &e.Class)
 	codec.Uint(c, &e.Cause)
-	codec.Flags(c, &e.NeverStarted, &e.Billed, &e.Stream, &e.Estimated)
+	codec.Flags(c, &e.NeverStarted, &e.Billed, &e.Stream, &e.Estimated, &e.IsCredited)
 }
 
 // Table is an append-only list of entries with a hash index. A later entry hides

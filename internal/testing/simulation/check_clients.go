@@ -160,7 +160,11 @@ func (c *checker) checkNotFound(answered *attempt) {
 func (c *checker) checkUsage(answered *attempt) {
 	var expected, actual [2]protocol.Usage
 	for _, logged := range c.listDecisions() {
-		if usage := &expected[logged.class]; logged.tenant == answered.request.tenant && logged.outcome.Billed {
+		switch usage := &expected[logged.class]; {
+		case logged.tenant != answered.request.tenant:
+		case logged.creditedAt != 0 && logged.creditedAt <= answered.finishedAt:
+			usage.CreditedRequests++
+		case logged.outcome.Billed:
 			usage.Requests++
 			usage.PromptTokens += uint64(logged.outcome.PromptTokens)
 			usage.CompletionTokens += uint64(logged.outcome.CompletionTokens)

@@ -20,7 +20,11 @@ func (c *checker) checkDelivery(id ticketID, ticket *decision, sent *request) {
 	})
 	switch outcome := &ticket.outcome; {
 	case outcome.Cause == protocol.CodeNone:
-		c.checkResultDelivery(id, ticket, sent)
+		if ticket.creditedAt == 0 {
+			c.checkResultDelivery(id, ticket, sent)
+		} else {
+			c.checkCredit(id, ticket, sent)
+		}
 		if hasContent && c.isPathHealthy(ticket, ran, sent) {
 			c.checkAbandonment(id, ticket, sent)
 		}
@@ -73,19 +77,20 @@ func (c *checker) checkAbandonment(id ticketID, ticket *decision, sent *request)
 	}
 }
 
-// checkResultDelivery checks that only a crash or the client's own absence leaves a billed result undelivered.
+// checkResultDelivery checks that only the client's own absence leaves a billed, uncredited result undelivered.
 // The run's last attempts ask for every result that no client has received.
 func (c *checker) checkResultDelivery(id ticketID, ticket *decision, sent *request) {
-	// A client that sent no Idempotency-Key and left is absent for good.
-	first := sent.attempts[0]
-	isAbsent := first.Attempt.GeneratedID && first.isDisconnected
-	if isAbsent || c.executions[id].worker.dead || slices.ContainsFunc(sent.attempts, (*attempt).hasReceivedResult) {
+	if slices.ContainsFunc(sent.attempts, (*attempt).hasReceivedResult) {
+		return
+	}
+	// A client that leaves after a part of the output counts as served.
+	if slices.ContainsFunc(sent.attempts, func(a *attempt) bool { return a.isDisconnected && a.hasReceivedContent() }) {
 		return
 	}
 	for _, asked := range sent.attempts {
 		isFinal := !asked.IsOutputUnavailable || asked.submittedAt >= c.healedAt
 		if asked.isCompleted() && asked.needsResult() && isFinal {
-			c.fail(Billing, "%v does not get the result of ticket %v, closed at %v on a live worker", asked, id, ticket.closedAt)
+			c.fail(Billing, "%v does not get the billed result of ticket %v, closed at %v", asked, id, ticket.closedAt)
 		}
 	}
 }

@@ -30,6 +30,9 @@ type decision struct {
 	// decidedIndex and closedIndex are log positions; closedIndex is 0 while the ticket is open.
 	decidedIndex, closedIndex       uint64
 	decidedAt, assignedAt, closedAt time.Duration
+	// creditedAt is 0 unless a credit, with creditCause, has reversed the bill.
+	creditedAt  time.Duration
+	creditCause protocol.Code
 }
 
 type tenantWindow struct {
@@ -83,6 +86,8 @@ func (a *audit) readEntry(entry wal.Entry) {
 			closed.closedIndex = entry.Index
 			closed.closedAt = *a.now
 			a.openCount--
+		case *record.Credit:
+			a.readCredit(next)
 		}
 		if err := a.replayed.Apply(next); err != nil {
 			a.fail(P6, "a replay of shard %d voids %T%+v: %v", a.shard, next, next, err)

@@ -17,8 +17,11 @@ func drawElement[T any](s *simulation, elements ...T) T {
 	return elements[s.random.IntN(len(elements))]
 }
 
-// startFaults schedules the scenario's faults. All of them end by faultsEnd.
+// startFaults schedules the scenario's faults. All but the GatewayOutage end by faultsEnd.
 func (s *simulation) startFaults() {
+	if s.GatewayOutage != 0 {
+		s.scheduleExternal(s.Duration-time.Millisecond, s.startGatewayOutage)
+	}
 	switch s.Mode {
 	case NoFaults:
 		return
@@ -97,6 +100,17 @@ func (s *simulation) partitionControlLeader() {
 	s.isolateMachine(s.findLeader(protocol.ControlGroup).machine, s.faultsEnd-s.now, func(other *machine) bool {
 		return other.role == roleGuard && other.index >= s.VoterCount
 	})
+}
+
+func (s *simulation) startGatewayOutage() {
+	for _, target := range s.machines[roleGateway][1:] {
+		if s.drawPercent(70) {
+			s.pauseMachine(target, s.GatewayOutage)
+		} else {
+			s.isolateMachine(target, s.GatewayOutage, func(other *machine) bool { return other.role == roleGuard })
+			s.recordOutage(target, outage{until: s.now + s.GatewayOutage, isSilent: true})
+		}
+	}
 }
 
 func (s *simulation) failGuards(duration time.Duration) {

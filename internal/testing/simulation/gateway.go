@@ -157,6 +157,9 @@ func (g *gateway) GetOutputRoom(request *lifecycle.Request) int {
 	return 4 * protocol.OutputBlockBytes
 }
 
+// ConfirmClient implements lifecycle.Output.
+func (g *gateway) ConfirmClient(*lifecycle.Request) bool { return true }
+
 // GetMaxChunkBytes implements lifecycle.Output.
 func (g *gateway) GetMaxChunkBytes(*lifecycle.Request) int { return 0 }
 

@@ -73,6 +73,8 @@ type Scenario struct {
 	// HasControlPartition replaces the failures of single guards with one partition of the control leader from
 	// all non-voters. It requires a mode that keeps a majority.
 	HasControlPartition bool
+	// GatewayOutage, unless 0, is the duration of one pause or isolation of all gateways but the first.
+	GatewayOutage time.Duration
 
 	// Floors has one element for each tenant with a contract. The other tenants offer BestEffortRPS.
 	Floors                     []uint32
@@ -195,6 +197,16 @@ func DrawControlPartitionScenario(seed uint64) Scenario {
 	drawn.VoterCount, drawn.GuardCount = 3, 6
 	drawn.HasControlPartition = true
 	drawn.SegmentBytes = 32 << 10 // The leader's memory then holds the log from before a relay is found.
+	return drawn
+}
+
+// DrawGatewayOutageScenario returns a scenario with an outage of gateways that is about as long as the lease or the
+// timeout of their keyless deliveries.
+func DrawGatewayOutageScenario(seed uint64) Scenario {
+	drawn := DrawScenario(5*seed + 1) // Its Mode is GuardFailure.
+	drawn.Settings.RequestTimeout, drawn.Settings.RequestIDRetention = 10*time.Minute, 24*time.Hour
+	drawn.GatewayOutage = [...]time.Duration{16 * time.Second, 29 * time.Second, 45 * time.Second}[seed%3]
+	drawn.Duration = 3 * time.Second
 	return drawn
 }
 

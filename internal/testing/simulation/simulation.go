@@ -57,8 +57,8 @@ type Result struct {
 	ReplicaRedirects int
 	// FloorAttempts counts the attempts to which P1 applied.
 	FloorAttempts int
-	// Refusals and Outcomes count the logged decisions and outcomes by cause.
-	Refusals, Outcomes [protocol.CodeCount]int
+	// Refusals, Outcomes and Credits count those of the log by cause.
+	Refusals, Outcomes, Credits [protocol.CodeCount]int
 	// Traffic has, for guards, gateways and workers, each node's counts during Scenario.Duration.
 	Traffic [3][]Traffic
 	// AddedLatencies has, in ascending order, those of the completions from the second half of Scenario.Duration.
@@ -129,6 +129,9 @@ func (s *simulation) summarizeRun() Result {
 				result.Refusals[logged.cause]++
 			} else if logged.closedIndex != 0 {
 				result.Outcomes[logged.outcome.Cause]++
+			}
+			if logged.creditedAt != 0 {
+				result.Credits[logged.creditCause]++
 			}
 		}
 	}
@@ -251,7 +254,7 @@ func (s *simulation) runLoad() {
 		s.offerLoad(protocol.TenantID(index + 1))
 	}
 	s.startFaults()
-	s.runFor(s.Duration)
+	s.runFor(s.Duration + s.GatewayOutage)
 	for kind, machines := range s.machines {
 		for _, healed := range machines {
 			s.result.Traffic[kind], healed.wallOffset = append(s.result.Traffic[kind], healed.traffic), 0
@@ -270,7 +273,7 @@ func (s *simulation) checkLiveness() (healedAt time.Duration) {
 	}
 	oldRequests := s.history.requests
 	// Packets that a fault delayed arrive within 2 s, and a contract change takes effect.
-	s.runFor(max(s.faultsEnd+2*time.Second-s.now, 0))
+	s.runFor(max(s.faultsEnd+s.GatewayOutage+2*time.Second-s.now, 0))
 	s.waitUntil(healingTimeout, s.findUnfinishedWork)
 	if s.drawPercent(30) { // The floors are then offered while cluster time steps forward.
 		s.stepAllWallClocks()
@@ -312,6 +315,7 @@ func (s *simulation) checkLiveness() (healedAt time.Duration) {
 			)
 		}
 	}
+	s.waitUntil(deliveryLimit, s.history.findMissingCredit)
 	s.fetchUndeliveredResults()
 	for range min(len(oldRequests), 20) {
 		if replayed := drawElement(s, oldRequests...); replayed.body.serviceTime <= s.ServiceTime {

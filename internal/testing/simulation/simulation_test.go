@@ -82,6 +82,9 @@ func TestSeeds(t *testing.T) {
 	for cause := protocol.CodeCancelled; cause < protocol.CodeCount; cause++ {
 		assert.Positive(t, total.Outcomes[cause], "outcomes with %s", cause)
 	}
+	for _, cause := range []protocol.Code{protocol.CodeCancelled, protocol.CodeWorkerLost, protocol.CodeGatewayLost} {
+		assert.Positive(t, total.Credits[cause], "credits with %s", cause)
+	}
 }
 
 func TestMoves(t *testing.T) {
@@ -90,6 +93,13 @@ func TestMoves(t *testing.T) {
 		assert.Greater(t, total.Moves, int(*seedCount))
 		assert.Greater(t, total.Redirects, total.Requests/10)
 		assert.Greater(t, total.ReplicaRedirects, int(*seedCount))
+	}
+}
+
+func TestLongGatewayOutageDeliversOrCreditsEachResult(t *testing.T) {
+	total := runSeeds(t, simulation.DrawGatewayOutageScenario)
+	if *seedCount >= 100 {
+		assert.Positive(t, total.Credits[protocol.CodeGatewayLost])
 	}
 }
 
@@ -138,6 +148,7 @@ func addResult(total, added *simulation.Result) {
 	for cause := range total.Outcomes {
 		total.Refusals[cause] += added.Refusals[cause]
 		total.Outcomes[cause] += added.Outcomes[cause]
+		total.Credits[cause] += added.Credits[cause]
 	}
 }
 

@@ -18,6 +18,7 @@ var (
 	ErrRequestIDTaken      = errors.New("request ID is already admitted, or below the prune watermark")
 	ErrNotOwner            = errors.New("new request must be decided by, or first pass, another owner of its tenant")
 	ErrTicketNotOpen       = errors.New("ticket is unknown or already has an outcome")
+	ErrTicketSettled       = errors.New("ticket has no completion, or is already delivered, expired or credited")
 	ErrMayHaveStarted      = errors.New("record treats a ticket that may have started as never started")
 	ErrInvalidRecord       = errors.New("record is inconsistent or out of sequence")
 )
@@ -47,6 +48,10 @@ func (l *Ledger) Apply(next record.Record) error {
 		ticket.IsCancelRequested = true
 	case *record.Outcome:
 		return l.applyOutcome(next)
+	case *record.Delivery:
+		return l.applyDelivery(next)
+	case *record.Credit:
+		return l.applyCredit(next)
 	case *record.Counts:
 		return l.applyCounts(next)
 	case *record.Plans:
@@ -185,6 +190,9 @@ func (l *Ledger) applyOutcome(next *record.Outcome) error {
 		Stream:           ticket.Stream,
 	}
 	l.GetClosedTickets().Put(&closed)
+	if completed && !l.predatesVersion7 {
+		l.addUnsettled(ticket, &closed, next.IsKeyless)
+	}
 	if outcome.FreesRequestID() && !l.omitsFreedTickets {
 		closed.Key = protocol.NewFreedTicketKey(ticket.Key.Tenant(), ticket.ID)
 		l.GetClosedTickets().Put(&closed)

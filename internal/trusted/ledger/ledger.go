@@ -24,6 +24,8 @@ const (
 type (
 	// Ticket is an admitted request that has no outcome yet.
 	Ticket = ledgerstate.Ticket
+	// Unsettled is a completed ticket whose result no client is known to have.
+	Unsettled = ledgerstate.Unsettled
 	// Gateway makes a gateway's resent attempts and counts take effect once.
 	Gateway = ledgerstate.Gateway
 	// Decided is a decision that its gateway may not have received.

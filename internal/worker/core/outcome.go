@@ -130,6 +130,7 @@ func (h *Host) finishJob(now protocol.Time, job *Job, body []byte) {
 	outcome := &job.outcome
 	outcome.Execution = now.Sub(job.start)
 	outcome.Billed = job.isBilled()
+	outcome.IsKeyless = outcome.Cause == protocol.CodeNone && job.dependsOnItsGateway()
 	if outcome.Billed && outcome.Cause.IsCausedByOutput() {
 		job.excludeUndeliveredTokens()
 	}

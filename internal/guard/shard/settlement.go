@@ -1,0 +1,165 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
+	"github.com/floorguard/floorguard/internal/storage/record"
+	"github.com/floorguard/floorguard/internal/storage/requestid"
+	"github.com/floorguard/floorguard/internal/trusted/ledger"
+)
+
+const (
+	// settlementSweepPeriod is sweepPeriod for the unsettled tickets.
+	settlementSweepPeriod = time.Second
+	// expiryMargin allows for the time from a completion, at which its worker's retention starts, to its commit.
+	expiryMargin = time.Second
+)
+
+// resultHolder is the latest registration of a worker's name, which may have the results of the earlier ones.
+type resultHolder struct {
+	id        protocol.WorkerID // 0 if the catalog has none
+	retention time.Duration
+	isLost    bool
+	// foundAt is when this leader first found that registration.
+	foundAt time.Duration
+	// workersVersion is settler.workersVersion at the last search.
+	workersVersion uint64
+}
+
+// settler ends each unsettled ticket with its delivery, its expiry or a credit.
+//
+// Invariant: only a fault, or a client that has left before any output, causes a credit. A worker cannot evict a
+// result before its delivery is committed, and a gateway delivers only within protocol.DeliveryLease.
+type settler struct {
+	step     *stepState
+	ledger   *ledger.Ledger
+	log      *logWriter
+	sessions *sessionTable
+	evictor  *evictor
+
+	// holders is by the worker of a ticket. workersVersion counts the changes of the catalog's workers.
+	holders        map[protocol.WorkerID]resultHolder
+	workersVersion uint64
+	sweepIndex     int
+}
+
+// handleSettlements applies a batch's statements about the responses that have ended.
+func (s *settler) handleSettlements(from *session, request *Request) {
+	if len(request.Delivered) > 0 {
+		confirmed := appendZero(&s.log.deliveries)
+		confirmed.Tickets = request.Delivered
+		s.log.append(confirmed)
+	}
+	for _, id := range request.Undelivered {
+		s.log.needsCommit = true
+		if unsettled := s.ledger.FindUnsettled(id); unsettled != nil && unsettled.Gateway == from.reply.Gateway {
+			s.creditTicket(unsettled, protocol.CodeCancelled)
+		}
+	}
+}
+
+// handleReadFailure takes a Watch whose gateway got no result for its client.
+func (s *settler) handleReadFailure(watch *protocol.Watch) {
+	switch unsettled := s.ledger.FindUnsettled(watch.Ticket); {
+	case unsettled == nil:
+	case watch.ReadFailure == protocol.ReadUnavailable:
+		s.logDelivery(record.DeliveryUnavailable, watch.Ticket)
+	case s.mayHaveExpired(unsettled):
+		s.logDelivery(record.DeliveryExpired, watch.Ticket)
+	default:
+		s.creditTicket(unsettled, protocol.CodeWorkerLost)
+	}
+}
+
+// mayHaveExpired reports whether the client could have fetched the result for its whole retention.
+func (s *settler) mayHaveExpired(unsettled *ledger.Unsettled) bool {
+	worker := s.step.catalog.GetWorker(unsettled.Worker)
+	return worker != nil && unsettled.FirstUnavailableAt == 0 &&
+		s.step.now.Sub(unsettled.CompletedAt) >= worker.ResultRetention-expiryMargin
+}
+
+// describeClosed sets update to the state of a closed ticket. isRead says that a new request will read its result,
+// which no credit for an earlier failure may then overtake.
+func (s *settler) describeClosed(update *protocol.Update, closed *requestid.Entry, isRead bool) {
+	describeClosed(update, closed)
+	unsettled := s.ledger.FindUnsettled(closed.Ticket)
+	update.IsUnsettled = unsettled != nil
+	if isRead && unsettled != nil && (unsettled.Gateway != 0 || unsettled.IsUnavailable) {
+		s.logDelivery(record.DeliveryRequested, closed.Ticket)
+	}
+}
+
+func (s *settler) logDelivery(state record.DeliveryState, tickets ...protocol.DecisionID) {
+	s.log.append(&record.Delivery{State: state, Tickets: tickets})
+}
+
+func (s *settler) creditTicket(unsettled *ledger.Unsettled, cause protocol.Code) {
+	s.log.append(new(unsettled.NewCredit(cause)))
+	s.evictor.evictIfFull()
+}
+
+// sweepTickets reviews the share of the unsettled tickets that is due after step. It goes from the last to the
+// first, so the ticket that replaces a removed one has already been reviewed, or is new.
+func (s *settler) sweepTickets(step time.Duration) {
+	count := len(s.ledger.GetUnsettledTickets())
+	dueCount := min(int(int64(min(count, maxSweptTickets))*int64(step)/int64(settlementSweepPeriod))+1, count)
+	var expired []protocol.DecisionID
+	for ; dueCount > 0; dueCount-- {
+		tickets := s.ledger.GetUnsettledTickets()
+		s.sweepIndex = min(s.sweepIndex, len(tickets)) - 1
+		if s.sweepIndex < 0 {
+			s.sweepIndex = len(tickets) - 1
+		}
+		unsettled := &tickets[s.sweepIndex]
+		if cause, isExpired := s.reviewTicket(unsettled); cause != protocol.CodeNone {
+			s.creditTicket(unsettled, cause)
+		} else if isExpired {
+			expired = append(expired, unsettled.Ticket)
+		}
+	}
+	if len(expired) > 0 {
+		s.logDelivery(record.DeliveryExpired, expired...)
+	}
+}
+
+// reviewTicket returns the cause of a credit that is due, or else whether the ticket settles without a delivery.
+func (s *settler) reviewTicket(unsettled *ledger.Unsettled) (cause protocol.Code, isExpired bool) {
+	if gateway := unsettled.Gateway; gateway != 0 && s.sessions.byGateway[gateway] == nil {
+		if s.step.elapsed-s.sessions.expiredReceivedAt[gateway] > protocol.DeliveryTimeout {
+			return protocol.CodeGatewayLost, false
+		}
+		return protocol.CodeNone, false
+	}
+	holder := s.findHolder(unsettled.Worker)
+	retention, age := max(holder.retention, protocol.DeliveryTimeout), s.step.now.Sub(unsettled.CompletedAt)
+	switch {
+	case unsettled.IsUnavailable && s.step.now.Sub(unsettled.FirstUnavailableAt) > retention:
+		return protocol.CodeWorkerLost, false
+	case unsettled.IsUnavailable:
+		return protocol.CodeNone, false
+	case holder.isLost: // The retention does not run while no client could fetch the result.
+		return protocol.CodeNone, age > s.step.catalog.Settings.RequestIDRetention
+	default:
+		return protocol.CodeNone, min(age, s.step.elapsed-holder.foundAt) > retention
+	}
+}
+
+func (s *settler) findHolder(id protocol.WorkerID) resultHolder {
+	holder := s.holders[id]
+	if holder.workersVersion == s.workersVersion {
+		return holder
+	}
+	if worker := s.step.catalog.FindWorkerOrSuccessor(id); worker == nil {
+		holder = resultHolder{isLost: true}
+	} else {
+		if worker.ID != holder.id {
+			holder.id, holder.foundAt = worker.ID, s.step.elapsed
+		}
+		holder.retention, holder.isLost = worker.ResultRetention, worker.Liveness == catalog.Lost
+	}
+	holder.workersVersion = s.workersVersion
+	s.holders[id] = holder
+	return holder
+}
