@@ -55,3 +55,12 @@ func (t *clusterTime) steer(current *catalog.Catalog) (medianWall protocol.Time)
 	monotonic, wall := t.readClocks()
 	return t.clock.SteerToMedian(monotonic, wall, control.CountVoters(current), current.Time)
 }
+
+// GetWallOffset returns this guard's wall clock minus cluster time, or 0 while cluster time is unknown.
+func (n *Node) GetWallOffset() time.Duration {
+	monotonic, wall := n.time.readClocks()
+	if now := n.time.clock.Now(monotonic); now != 0 {
+		return wall.Sub(now)
+	}
+	return 0
+}

@@ -30,10 +30,6 @@ func TestSimultaneousBurstsMeetTheirDeadlines(t *testing.T) {
 	knownbug.ExpectIntermittentFailure(t, idleCores, assertNoPromiseFails(getBugScenarioPath("simultaneous-bursts")))
 }
 
-func TestLargeClockStepFailsNoTicket(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, idleCores, assertNoPromiseFails(getBugScenarioPath("clock-step")))
-}
-
 func TestRepeatedLeaderPausesDelayNoRequest(t *testing.T) {
 	knownbug.ExpectIntermittentFailure(t, idleCores, assertNoPromiseFails(getBugScenarioPath("leader-pauses")))
 }

@@ -47,6 +47,12 @@ func TestPartitionedLeadersStepDown(t *testing.T) {
 	runScenario(t, "guard-partitions").assertGuardsLogged("leader steps down without responses from a quorum")
 }
 
+func TestLargeClockStepFailsNoTicket(t *testing.T) {
+	for answer := range runScenario(t, "clock-step").Answers {
+		assert.False(t, strings.HasPrefix(answer, "5"), "a request got %q", answer)
+	}
+}
+
 func TestShortScenarios(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{"two-shards", "partial-partitions", "guard-processes", "guard-disks", "third-lost", "gateways", "clocks-of-a-majority"} {

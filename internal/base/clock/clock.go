@@ -16,8 +16,8 @@ const (
 	// stepThreshold is how far behind the median cluster time may be before it steps forward.
 	stepThreshold = time.Second
 	// A correction of up to maxStagedCorrection is made at 1/stageDivisor of the elapsed time, and by at most
-	// maxStage at once. A step ages every open request by its size, against deadlines and timeouts.
-	// The limit is well below the hour by which a request ID's timestamp may be ahead of cluster time.
+	// maxStage at once, since a step ages every open request by its size. A larger one lasts for hours, and is
+	// likelier to be undone than completed, so it is slewed.
 	maxStagedCorrection = 30 * time.Minute
 	stageDivisor        = 4
 	maxStage            = 10 * time.Millisecond
@@ -62,16 +62,16 @@ func (c *Clock) AdvanceTo(monotonic time.Duration, passed protocol.Time) {
 
 // Steer moves the control leader's clock toward the median of walls, which are
 // readings of the guards' wall clocks at the given monotonic time. elapsed is the
-// time since the previous call, and the clock never stays below minimum.
+// time since the previous call, and the clock never stays below minimum. Only an unsynchronized clock steps.
 func (c *Clock) Steer(monotonic, elapsed time.Duration, walls []protocol.Time, minimum protocol.Time) {
 	slices.Sort(walls)
 	// With an even count, any time between the two middle readings is a median.
 	lower, upper := walls[(len(walls)-1)/2], walls[len(walls)/2]
 	now := c.Now(monotonic)
 	correction := min(max(now, lower), upper).Sub(now)
-	if now == 0 || correction > maxStagedCorrection {
+	if now == 0 {
 		now = lower
-	} else if correction > stepThreshold {
+	} else if correction > stepThreshold && correction <= maxStagedCorrection {
 		now = now.Add(min(elapsed/stageDivisor, maxStage))
 	} else {
 		now = now.Add(min(max(correction, -elapsed/slewDivisor), elapsed/slewDivisor))

@@ -38,7 +38,7 @@ func TestSteerFollowsTheMedian(t *testing.T) {
 		"one clock far ahead":       {[]time.Duration{0, 0, time.Hour}, 0},
 		"one of two far ahead":      {[]time.Duration{0, time.Hour}, 0},
 		"one of two far behind":     {[]time.Duration{0, -time.Hour}, 0},
-		"majority far ahead steps":  {[]time.Duration{0, time.Hour, time.Hour}, time.Hour},
+		"majority far ahead slews":  {[]time.Duration{0, time.Hour, time.Hour}, 5 * time.Millisecond},
 		"majority minutes ahead":    {[]time.Duration{0, 10 * time.Minute, 10 * time.Minute}, 10 * time.Millisecond},
 		"majority just ahead slews": {[]time.Duration{0, time.Second / 2, time.Second / 2}, 5 * time.Millisecond},
 		"majority behind slews":     {[]time.Duration{0, -time.Hour, -time.Hour}, -5 * time.Millisecond},

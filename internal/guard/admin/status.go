@@ -36,7 +36,9 @@ func (s *server) gatherStatus(ctx context.Context, r *request) *Status {
 	// A status that is not marked stale includes every change that the leader had confirmed.
 	isFresh := s.waitForCatalog(func(current *catalog.Catalog) bool { return current.Version >= newestVersion }) &&
 		s.node.IsCatalogFresh()
-	return buildStatus(s.node.GetCatalog(), s.node.GetMemberID(), isFresh, r.isSummary(), reports)
+	status := buildStatus(s.node.GetCatalog(), s.node.GetMemberID(), isFresh, r.isSummary(), reports)
+	status.Warnings = append(status.Warnings, listClockWarnings(status.ReportedBy, s.node.GetWallOffset())...)
+	return status
 }
 
 func buildStatus(

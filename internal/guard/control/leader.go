@@ -104,6 +104,7 @@ func (l *Leader) Step(
 		),
 		LastWorkerID: current.LastWorkerID,
 	}
+	current.RecordClocks(&base, l.WallTime, sinceLastChange)
 	change := base
 	var leaseLimits []catalog.PendingDecrease
 	var err error

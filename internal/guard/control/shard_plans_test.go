@@ -141,7 +141,9 @@ func TestLostShardBlocksNoExpiryMoveShardOrModel(t *testing.T) {
 	require.NoError(t, c.step(addModel))
 	require.NoError(t, c.step(control.AddShard(2, []protocol.MemberID{1})))
 	c.leader.HandleShardReport(protocol.ShardReport{Shard: 2, CreatedBy: 1, Epoch: restoredEpoch})
-	c.now = c.now.Add(c.catalog.Settings.RequestIDRetention + time.Minute)
+	elapsed := c.catalog.Settings.RequestIDRetention + time.Minute
+	c.now = c.now.Add(elapsed)
+	c.catalog.Time, c.catalog.Elapsed = c.now, c.catalog.Elapsed+elapsed
 	c.run(time.Second)
 	require.Equal(t, catalog.OwnerExpired, c.catalog.Ownerships.GetOwners(1)[0].State)
 	c.moveTenant(0, 2)
@@ -227,7 +229,13 @@ func TestUnmergedShardMayHaveOnlyRequestIDsOfTheLostHistory(t *testing.T) {
 	require.NoError(t, c.step(control.MergeShardPlans(control.NewShardPlans(backup, 1, shardLog{backup}))))
 	require.NoError(t, c.step(control.AcknowledgeRestore))
 	require.NoError(t, c.step(control.StartEpoch(protocol.ShardID(0).Group(), restoredEpoch+2)))
-	mayHave, lastEmbedded := c.catalog.MayUnmergedShardHaveRequestID, resumedAt.Add(time.Hour).Window()
+	lastEmbedded := resumedAt.Add(time.Hour).Window()
+	mayHave := func(tenant protocol.TenantID, embedded protocol.Window, now protocol.Time) bool {
+		later := *c.catalog
+		later.Time, later.Elapsed = now, later.Elapsed+now.Sub(later.Time)
+		return later.MayUnmergedShardHaveRequestID(tenant, embedded, now)
+	}
+	require.True(t, c.catalog.MayUnmergedShardHaveRequestID(1, 0, resumedAt.Add(48*time.Hour)), "a clock step")
 	require.True(t, mayHave(1, 0, resumedAt.Add(retention)))
 	require.False(t, mayHave(1, 0, resumedAt.Add(retention+time.Minute)))
 	require.True(t, mayHave(1, lastEmbedded, resumedAt.Add(retention+time.Hour)))

@@ -82,6 +82,8 @@ type Change struct {
 	RemovedGateways []protocol.Incarnation
 	// GatewayRegistryStart replaces the catalog's if it is not 0.
 	GatewayRegistryStart protocol.Time
+	// Clocks replaces the catalog's if it has a period.
+	Clocks Clocks
 }
 
 // Code implements codec.Codable.
@@ -168,6 +170,11 @@ func (h *Change) Code(c *codec.Coder) {
 		h.ResultStores = nil
 		h.Gateways, h.RemovedGateways, h.GatewayRegistryStart = nil, nil, 0
 	}
+	if version >= formatVersion {
+		h.Clocks.Code(c)
+	} else if c.IsDecoding() {
+		h.Clocks = Clocks{}
+	}
 }
 
 // Catalog is the control state after some change. The zero value is empty.
@@ -197,6 +204,7 @@ type Catalog struct {
 	SubjectTokens    SubjectTokens
 	ShardCreations   []ShardCreation
 	UnmergedShards   []UnmergedShard
+	Clocks           Clocks
 	ResultStores     []ResultStore
 	Gateways         Gateways
 	// GatewayRegistryStart is the time from which gateways register. Those of releases up to 0.3.1 did not.
@@ -268,6 +276,9 @@ func (c *Catalog) ApplyReusingWorkers(change *Change) *Catalog {
 	if len(change.ResultStores) > 0 {
 		next.ResultStores = change.ResultStores
 	}
+	if len(change.Clocks.Periods) > 0 {
+		next.Clocks = change.Clocks
+	}
 	if change.Restore.Epoch != 0 {
 		next.Restore = change.Restore
 	}
@@ -325,6 +336,7 @@ func (c *Catalog) Snapshot() *Change {
 		TenantIDsEpoch:     c.TenantIDsEpoch,
 		ShardCreations:     c.ShardCreations,
 		UnmergedShards:     c.UnmergedShards,
+		Clocks:             c.Clocks,
 		ResultStores:       c.ResultStores,
 
 		Gateways:             c.Gateways,

@@ -64,5 +64,6 @@ func (c *Catalog) MayUnmergedShardHaveRequestID(
 // GetRetentionWatermark returns the earliest window whose request IDs a decision at now must consider.
 // A request that arrived within the retention may be decided MaxAttemptAge later.
 func (c *Catalog) GetRetentionWatermark(now protocol.Time) protocol.Window {
-	return now.Add(-c.Settings.RequestIDRetention).Add(-protocol.MaxAttemptAge).Window()
+	earliest, _ := c.GetTimeBounds()
+	return min(now, earliest).Add(-c.Settings.RequestIDRetention).Add(-protocol.MaxAttemptAge).Window()
 }

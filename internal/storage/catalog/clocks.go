@@ -1,0 +1,114 @@
+package catalog
+
+import (
+	"slices"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/codec"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+// Any clock may be wrong, but Elapsed never runs faster than real time. So each reading of cluster time or of the
+// guards' wall clocks, carried forward by Elapsed, is a candidate for the present time for one request_id_retention.
+// A request ID expires only by the earliest candidate, and is too far ahead only by the latest.
+// See journal/clock-steps.md.
+const (
+	// periodsPerRetention bounds the list of periods. A reading counts for at most one period too long.
+	periodsPerRetention = 16
+	// minClockStep is the least advance of cluster time, beyond the leader's monotonic clock, that is a ClockStep.
+	minClockStep = time.Second
+	// maxClockSteps bounds the list while restarts follow each other within request_timeout.
+	maxClockSteps = 16
+)
+
+// ClockPeriod summarizes the readings from the Elapsed of Start until the next period.
+// An origin is a reading minus the Elapsed at which it was made.
+type ClockPeriod struct {
+	Start                        time.Duration
+	EarliestOrigin, LatestOrigin protocol.Window
+}
+
+// Code implements codec.Codable.
+func (p *ClockPeriod) Code(c *codec.Coder) {
+	codec.Duration(c, &p.Start)
+	codec.Int(c, &p.EarliestOrigin)
+	codec.Delta(c, &p.LatestOrigin, p.EarliestOrigin)
+}
+
+// ClockStep is a span of cluster time through which the control leader was not running. It is downtime, or a step of
+// the wall clocks during a restart of all guards.
+type ClockStep struct{ From, To protocol.Time }
+
+// Code implements codec.Codable.
+func (s *ClockStep) Code(c *codec.Coder) {
+	codec.Int(c, &s.From)
+	codec.Delta(c, &s.To, s.From)
+}
+
+// Clocks is the recent history of the clocks. Both lists ascend.
+type Clocks struct {
+	Periods []ClockPeriod
+	Steps   []ClockStep
+}
+
+// Code implements codec.Codable.
+func (k *Clocks) Code(c *codec.Coder) {
+	codec.Slice(c, &k.Periods)
+	codec.Slice(c, &k.Steps)
+}
+
+// GetAge returns the time from start to now, without the steps between them.
+func (k *Clocks) GetAge(start, now protocol.Time) time.Duration {
+	age := now.Sub(start)
+	for _, step := range k.Steps {
+		age -= max(min(step.To, now).Sub(max(step.From, start)), 0)
+	}
+	return max(age, 0)
+}
+
+// GetTimeBounds returns the earliest and the latest candidate for the time of the catalog.
+func (c *Catalog) GetTimeBounds() (earliest, latest protocol.Time) {
+	earliest, latest = c.Time, c.Time
+	for _, period := range c.Clocks.Periods {
+		earliest = min(earliest, period.EarliestOrigin.Start().Add(c.Elapsed))
+		latest = max(latest, period.LatestOrigin.Start().Add(c.Elapsed))
+	}
+	return earliest, latest
+}
+
+// RecordClocks sets change.Clocks if the readings of change alter the history. wall is the median of the guards'
+// wall clocks, or 0, and sinceLastChange is the monotonic time since the leader applied c.
+func (c *Catalog) RecordClocks(change *Change, wall protocol.Time, sinceLastChange time.Duration) {
+	next := Clocks{Periods: slices.Clone(c.Clocks.Periods), Steps: slices.Clone(c.Clocks.Steps)}
+	retention := c.Settings.RequestIDRetention
+	if len(next.Periods) == 0 && c.Time != 0 { // The log is new, or that of an earlier release.
+		next.addReading(c.Time, c.Elapsed, retention)
+	}
+	next.addReading(change.Time, change.Elapsed, retention)
+	if wall != 0 {
+		next.addReading(wall, change.Elapsed, retention)
+	}
+	for len(next.Periods) > 1 && next.Periods[1].Start <= change.Elapsed-retention {
+		next.Periods = next.Periods[1:]
+	}
+
+	if from := c.Time.Add(sinceLastChange); c.Time != 0 && change.Time.Sub(from) >= minClockStep {
+		next.Steps = append(next.Steps, ClockStep{From: from, To: change.Time})
+	}
+	for len(next.Steps) > maxClockSteps ||
+		len(next.Steps) > 0 && next.GetAge(next.Steps[0].To, change.Time) > c.Settings.RequestTimeout {
+		next.Steps = next.Steps[1:]
+	}
+	if !slices.Equal(next.Periods, c.Clocks.Periods) || !slices.Equal(next.Steps, c.Clocks.Steps) {
+		change.Clocks = next
+	}
+}
+
+func (k *Clocks) addReading(reading protocol.Time, elapsed, retention time.Duration) {
+	origin := reading.Add(-elapsed).Window()
+	if len(k.Periods) == 0 || elapsed-k.Periods[len(k.Periods)-1].Start > retention/periodsPerRetention {
+		k.Periods = append(k.Periods, ClockPeriod{Start: elapsed, EarliestOrigin: origin, LatestOrigin: origin})
+	}
+	last := &k.Periods[len(k.Periods)-1]
+	last.EarliestOrigin, last.LatestOrigin = min(last.EarliestOrigin, origin), max(last.LatestOrigin, origin)
+}
