@@ -5,23 +5,32 @@ VERSION ?= $(shell git describe --tags --always --dirty)
 
 FUZZ_TIME ?= 10s
 CORE_COUNT = $$(nproc 2>/dev/null || sysctl -n hw.ncpu)
-TIMED_PACKAGES = $(shell go list ./cmd/... ./test/...)
-OTHER_PACKAGES = $(filter-out $(TIMED_PACKAGES),$(shell go list ./...))
+# The tests of these two lists depend on the wall clock: they time whole clusters of processes, or nodes and sockets
+# within the test's process. The tests of all other packages give the same result on a busy machine.
+PROCESS_PACKAGES = $(shell go list ./cmd/... ./test/...)
+SOCKET_PACKAGES = $(shell go list ./deploy ./benchmarks/machines $(addprefix ./internal/,base/heapmemory gateway \
+	gateway/httpserver learner learner/client net/eventloop net/pki net/transport storage/audit/remote storage/replication \
+	storage/resultstore tools/bench tools/bench/generator worker worker/backend worker/backend/httpclient))
+FAST_PACKAGES = $(filter-out $(PROCESS_PACKAGES) $(SOCKET_PACKAGES),$(shell go list ./...))
 # The packages that share memory between goroutines. The gateway's tests also run guards, workers and a learner.
 RACE_PACKAGES ?= $(addprefix ./internal/,net/eventloop net/transport gateway gateway/httpserver guard guard/shard learner learner/client storage/replication storage/wal worker worker/backend)
 # Several packages start whole clusters, so each package that runs at once gets four cores.
 PACKAGE_PARALLELISM = $$(( ($(CORE_COUNT) + 3) / 4 ))
-# The timed packages check time limits of real processes, so each gets at least ten cores, or the whole machine.
-TIMED_PARALLELISM = $$(( $(CORE_COUNT) < 20 ? 1 : $(CORE_COUNT) / 10 ))
+# Each of PROCESS_PACKAGES gets at least ten cores, or the whole machine.
+PROCESS_PARALLELISM = $$(( $(CORE_COUNT) < 20 ? 1 : $(CORE_COUNT) / 10 ))
 
-.PHONY: build test test-experiments race fuzz lint release clean
+.PHONY: build test test-timed test-experiments race fuzz lint release clean
 
 build:
 	go build -o bin/floorguard ./cmd/floorguard
 
+# `make lint` runs go vet.
 test:
-	@go test -p $(PACKAGE_PARALLELISM) -timeout 10m $(OTHER_PACKAGES)
-	go test -p $(TIMED_PARALLELISM) -timeout 20m $(TIMED_PACKAGES)
+	@go test -vet off -timeout 20m $(FAST_PACKAGES)
+
+test-timed:
+	go test -p $(PACKAGE_PARALLELISM) -timeout 10m $(SOCKET_PACKAGES)
+	go test -p $(PROCESS_PARALLELISM) -timeout 20m $(PROCESS_PACKAGES)
 
 # experiments/ is a module of its own, so that the product does not depend on its libraries.
 test-experiments:
