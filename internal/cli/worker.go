@@ -155,12 +155,6 @@ func addBackendFlags(flags *pflag.FlagSet, config *backend.Config) {
 		false,
 		"backend: send priority 0 to 2 by class instead of 0, for vLLM with --scheduling-policy priority",
 	)
-	flags.BoolVar(
-		&config.StreamUnary,
-		"backend-stream-unary",
-		false,
-		"backend: run plain unary requests as streams even if that loses response fields, to see a slowdown sooner",
-	)
 	flags.StringSliceVar(&config.ExtraFields, "backend-extra-fields", nil,
 		"backend: request `fields` to forward besides the built-in list; every tenant can then set them")
 	flags.DurationVar(

@@ -133,7 +133,7 @@ func (c *cluster) sendHTTP(
 		request.Header = header.Clone()
 	}
 	request.Header.Set("Authorization", "Bearer "+c.GetFile().APIKeys[tenant])
-	if request.Header.Get("Idempotency-Key") == "" {
+	if _, isGiven := request.Header["Idempotency-Key"]; !isGiven { // One without a value is not sent.
 		request.Header.Set("Idempotency-Key", uuid.NewString())
 	}
 	return c.client.Do(request)

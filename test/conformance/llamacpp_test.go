@@ -76,7 +76,23 @@ func TestLlamaCppResponsesEqualTheServersOwn(t *testing.T) {
 			assert.Equal(c, 6*choiceCount, c.getBill(assured, proxied).completionTokens)
 		})
 	}
-	// A best-effort request is rebuilt from a stream, and an assured one with a single choice stays unary.
+	// The bias forces 50 letters, and the penalty then a byte that is invalid UTF-8.
+	const textThenInvalidByte = `"logit_bias":{"123":100,"133":50},"frequency_penalty":1,"repeat_last_n":64,"max_tokens":60`
+	c.runSubtest("invalid text gives no free output", func(c *cluster) {
+		_, streamed := c.sendDirectAndProxied(s, assured, chatPath, greeting+textThenInvalidByte+`,"stream":true`)
+		text := concatenateDeltas(streamed.body.Raw)["0.content"]
+		require.Greater(c, len(text), 30, streamed.body.Raw)
+		assert.Contains(c, streamed.body.Raw, `"code":"invalid_output"`)
+		assert.NotContains(c, streamed.body.Raw, "[DONE]")
+		bill := c.getBill(assured, streamed)
+		assert.True(c, bill.isBilled)
+		assert.Equal(c, len(text), bill.completionTokens)
+
+		direct, unary := c.sendDirectAndProxied(s, assured, chatPath, greeting+textThenInvalidByte)
+		require.Contains(c, direct.body.Raw, text[:10])
+		assert.NotContains(c, unary.body.Raw, text[:10])
+		assert.False(c, c.getBill(assured, unary).isBilled)
+	})
 	tenants := []string{assured, bestEffort}
 	for _, tenant := range tenants {
 		c.runSubtest("unary truncated character after an echo/"+tenant, func(c *cluster) {
@@ -119,7 +135,7 @@ func TestLlamaCppResponsesEqualTheServersOwn(t *testing.T) {
 					if test.isValid {
 						assert.JSONEq(c, direct.body.Get("choices").Raw, proxied.body.Get("choices").Raw)
 					} else {
-						assert.Equal(c, "worker_error", proxied.body.Get("error.code").Str, proxied.body.Raw)
+						assert.Equal(c, "invalid_output", proxied.body.Get("error.code").Str, proxied.body.Raw)
 					}
 				})
 			}

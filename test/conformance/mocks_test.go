@@ -59,11 +59,16 @@ func TestServerErrorsReachTheTenant(t *testing.T) {
 				assert.Equal(t, http.StatusTooManyRequests, limited.status)
 				assert.Equal(t, "false", limited.header.Get("x-should-retry"))
 				assert.Equal(t, "true", c.sendCall(retried).header.Get("Idempotent-Replayed"), "the request may have run")
+
+				retried.header = http.Header{"Idempotency-Key": nil}
+				keyless := c.sendCall(retried)
+				assert.Equal(t, http.StatusTooManyRequests, keyless.status)
+				assert.Equal(t, "true", keyless.header.Get("x-should-retry"))
 			}
 			failed := c.sendCall(newUserCall(mockserver.UserInternalError, false))
 			assert.Equal(t, http.StatusBadGateway, failed.status)
 			assert.Equal(t, "worker_error", failed.body.Get("error.code").Str)
-			assert.Equal(t, mockserver.InternalErrorMessage, failed.body.Get("error.message").Str)
+			assert.Equal(t, "the model server failed the request with status 500", failed.body.Get("error.message").Str)
 			for range 100 {
 				assert.False(t, c.sendCall(newUserCall(mockserver.UserInternalError, false)).isDone)
 				c.requireCompletion(newUserCall("", false))

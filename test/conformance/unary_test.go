@@ -4,10 +4,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -45,7 +47,7 @@ func decodeResponse(t *testing.T, body []byte) (response map[string]any) {
 
 func TestUnaryResponsesAreTheServersOwn(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"ollama", "vllm", "sglang"} {
+	for _, name := range slices.Sorted(maps.Keys(serverStarters)) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := serverStarters[name](t)
@@ -59,7 +61,7 @@ func TestUnaryResponsesAreTheServersOwn(t *testing.T) {
 				streamCount.Store(0)
 				fields := prompt + `"max_tokens":10`
 				actual := c.requireCompletion(call{tenant: assured, path: path, fields: fields})
-				body := fmt.Sprintf(`{"model":%q,"temperature":0,%s}`, serverModel, fields)
+				body := fmt.Sprintf(`{"model":%q,"temperature":0,"cache_prompt":false,%s}`, serverModel, fields)
 				response, err := c.client.Post(s.url+path, "application/json", strings.NewReader(body))
 				require.NoError(t, err)
 				expected, err := io.ReadAll(response.Body)

@@ -55,9 +55,9 @@ type renewal struct {
 	// series with a later send time. renewedUntil is renewalInterval after the last step with isAdvanced.
 	isReceived, isAdvanced bool
 	renewedUntil           time.Duration
-	// cancelDelay and prefillTokenTime are the worker's latest measurements, if updatesCancelDelay is set.
-	cancelDelay, prefillTokenTime time.Duration
-	updatesCancelDelay            bool
+	// These are the worker's latest measurements, if updatesCancelDelay is set.
+	cancelDelay, prefillTokenTime, unaryTokenTime time.Duration
+	updatesCancelDelay                            bool
 }
 
 type pendingRegistration struct {
@@ -131,6 +131,7 @@ func (l *Leader) handleHeartbeat(heartbeat *protocol.Heartbeat, sentAt time.Dura
 		latest.problem = heartbeat.Problem[:min(len(heartbeat.Problem), protocol.MaxProblemBytes)]
 		latest.cancelDelay, latest.updatesCancelDelay = heartbeat.Registration.CancelDelay, heartbeat.UpdatesCancelDelay
 		latest.prefillTokenTime = heartbeat.Registration.PrefillTokenTime
+		latest.unaryTokenTime = heartbeat.Registration.UnaryTokenTime
 		latest.sentAt = max(sentAt, latest.sentAt)
 		latest.receivedAt = l.catalog.Elapsed
 		latest.isReceived = true
@@ -265,6 +266,7 @@ func (l *Leader) renewWorker(worker catalog.Worker, change *catalog.Change) cata
 		if latest.updatesCancelDelay {
 			worker.CancelDelay = latest.cancelDelay
 			worker.PrefillTokenTime = latest.prefillTokenTime
+			worker.UnaryTokenTime = latest.unaryTokenTime
 		}
 	}
 	// The grace period is logged as a later start of the silence, so that it survives elections.

@@ -32,6 +32,7 @@ type assignedJobs struct {
 func (a *assignedJobs) assignJob(now protocol.Time, job *Job, w *worker) Placement {
 	p := w.pool
 	job.slotCount = job.getSlotCountOn(w)
+	job.isPreemptible = w.pinsOnlyUnary && !job.ignoresCancel()
 	placement := a.getPlacement(now, job, w)
 	p.reserveSlotsForAssignedJob(now, job, w)
 	job.isSpeculative = job.isSpeculativeOn(now, w)
@@ -48,7 +49,7 @@ func (a *assignedJobs) assignJob(now protocol.Time, job *Job, w *worker) Placeme
 	job.isSlowIfRejected = placement.RejectEarly && startsAtOnce
 	job.isPromisedSlot = job.priority == protocol.PriorityConforming && w.sets&setClaimable != 0 &&
 		w.getMissingSlots(job, setClaimable) == 0
-	if f := job.flow; job.priority == protocol.PriorityConforming && !w.nonPreemptive && f.isProvisional(job) {
+	if f := job.flow; job.priority == protocol.PriorityConforming && w.canPreempt(job) && f.isProvisional(job) {
 		// With its two commits, a unary job that has been on its worker for this long is already late.
 		placement.DemoteAfter = toDuration(max(f.deadline-2*p.overhead, provisionalFactor*p.nominal))
 		job.isProvisional = true
@@ -73,7 +74,7 @@ func (a *assignedJobs) assignJob(now protocol.Time, job *Job, w *worker) Placeme
 	}
 	// Even if it is preempted afterwards, its slot returns within the longest allowed cancel delay.
 	if seconds := p.getMaxCancelDelay() - w.cancelDelay; job.priority == protocol.PriorityBorrowed &&
-		!w.nonPreemptive && job.slotCount == 1 && job.length != lengthLong && job.expected < seconds {
+		w.canPreempt(job) && job.slotCount == 1 && job.length != lengthLong && job.expected < seconds {
 		placement.MinRunTime = toDuration(seconds)
 	}
 	w.scheduleLinkTrial(now, job.Gateway)

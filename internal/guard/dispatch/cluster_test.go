@@ -220,7 +220,7 @@ func (c *cluster) submitRequest(t *tenantState) {
 			Conforming: conforming, Arrival: c.Now, Features: protocol.Features{Tenant: t.id, Model: testModel,
 				Size: protocol.RequestSize{BodyBytes: 4 * prompt, PromptTokens: prompt, MaxTokens: output}}},
 	}
-	r.promptTokens, r.outputTokens = prompt, output
+	r.promptTokens, r.outputTokens, r.Features.Stream = prompt, output, t.isStream
 	r.Features.Size.PromptTokens = cmp.Or(t.statedPromptTokens, prompt)
 	if t.sequences > 1 {
 		r.Features.Size.Sequences, r.Features.Size.MaxTokens = t.sequences, output*t.sequences
@@ -286,8 +286,8 @@ func (c *cluster) dispatchRequest(r *request, placement Placement) {
 		c.Dispatch(
 			r.worker,
 			&protocol.Dispatch{Handle: uint64(r.Index), Shard: r.tenant.shard, Ticket: protocol.DecisionID(r.Index), Size: size,
-				Body:       fmt.Appendf(nil, `{"max_tokens":%d,"n":%d}`, r.outputTokens, r.Features.Size.GetSequences()),
-				Assignment: placement.ToAssignment(r.assignment, 0, time.Hour)},
+				Body:   fmt.Appendf(nil, `{"max_tokens":%d,"n":%d}`, r.outputTokens, r.Features.Size.GetSequences()),
+				Stream: r.Features.Stream, Assignment: placement.ToAssignment(r.assignment, 0, time.Hour)},
 		)
 	})
 }

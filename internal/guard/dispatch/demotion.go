@@ -82,7 +82,7 @@ func (a *assignedJobs) demoteLongRunningExcess(now protocol.Time, p *pool) {
 		jobs := f.listLongRunningJobs(now)
 		slices.SortStableFunc(jobs, func(a, b *Job) int { return cmp.Compare(b.Arrival, a.Arrival) })
 		for _, job := range jobs {
-			if job.priority == protocol.PriorityConforming && !job.worker.nonPreemptive && f.hasLongRunningExcess() {
+			if job.priority == protocol.PriorityConforming && job.worker.canPreempt(job) && f.hasLongRunningExcess() {
 				a.demoteRunningJob(now, job)
 			}
 		}

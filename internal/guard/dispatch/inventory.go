@@ -122,10 +122,13 @@ func (v *inventory) updateWorkers(now protocol.Time) (changed bool) {
 		}
 		v.workers[index], w.catalogVersion = w, v.workersVersion
 		changed = changed || w.countsAsCapacity != entry.CountsAsCapacity()
+		changed = changed || (w.cancelDelay < 0) != (entry.CancelDelay < 0) && entry.UnaryTokenTime != 0
 		w.cancelDelay = entry.CancelDelay.Seconds()
-		changed = changed || w.position >= 0 && w.nonPreemptive != w.isCancelTooSlow()
-		changed = changed || w.prefillTokenTime != entry.PrefillTokenTime.Seconds()
-		w.prefillTokenTime = entry.PrefillTokenTime.Seconds()
+		changed = changed || w.position >= 0 && (w.nonPreemptive && !w.pinsOnlyUnary) != w.isCancelTooSlow()
+		changed = changed || w.unaryTokenTime != newTokenTime(entry.UnaryTokenTime)
+		w.unaryTokenTime = newTokenTime(entry.UnaryTokenTime)
+		changed = changed || w.prefillTokenTime != newTokenTime(entry.PrefillTokenTime)
+		w.prefillTokenTime = newTokenTime(entry.PrefillTokenTime)
 		w.countsAsCapacity = entry.CountsAsCapacity()
 		if entry.Liveness != catalog.Live {
 			w.setState(now, stateSilent)
@@ -190,13 +193,8 @@ func (v *inventory) updateContracts() {
 	for _, p := range v.pools {
 		p.updateLimits()
 		p.updatePromptLimit()
-		p.drained, p.isAllNonPreemptive = false, len(p.workers) > 0
-		p.hasNonPreemptive = false
-		for _, w := range p.workers {
-			w.nonPreemptive = w.isCancelTooSlow()
-			p.hasNonPreemptive = p.hasNonPreemptive || w.nonPreemptive
-			p.isAllNonPreemptive = p.isAllNonPreemptive && w.nonPreemptive
-		}
+		p.updatePreemption()
+		p.drained = false
 	}
 }
 

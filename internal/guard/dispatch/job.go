@@ -62,6 +62,10 @@ type Job struct {
 	skipsReservedWorker bool
 	// isLongRunning is set for an assigned job that has outlasted its deadline, or is expected to.
 	isLongRunning bool
+	// isPreemptible is set for an assigned job whose worker had pinsOnlyUnary, if the job lacks ignoresCancel.
+	isPreemptible bool
+	// isPreemptibleEverywhere is set if its pool has pinsOnlyUnary, and the job lacks ignoresCancel.
+	isPreemptibleEverywhere bool
 	// isExclusive is protocol.Assignment.IsExclusive.
 	isExclusive bool
 	// expected and bound are the guard's own estimate and upper estimate of the

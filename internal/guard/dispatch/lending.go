@@ -25,6 +25,8 @@ type Lending struct {
 	CancelDelay, MaxCancelDelay time.Duration
 	// MaxPromptTokens, unless 0, is the longest best-effort prompt that is served: no worker is beyond the reserve.
 	MaxPromptTokens uint32
+	// IsLentToStreams says that ReservedSlots and MaxPromptTokens limit no stream.
+	IsLentToStreams bool
 }
 
 // GetLending returns the Lending of each model that has workers.
@@ -53,6 +55,7 @@ func (p *pool) getLending() Lending {
 			lending.CancelDelay = delay
 		}
 	}
+	lending.IsLentToStreams = p.pinsOnlyUnary && !p.limitsStreamPrompts
 	reserve := uint32(min(math.Ceil(p.getTotalReserve()), float64(p.slotCount)))
 	lending.ReservedSlots = max(reserve-min(reserve, preemptiveSlots), unpinnedSlots)
 	if lending.Slots-reserve < p.maxWorkerSlots {
@@ -68,14 +71,22 @@ func (l *Lending) Explain() string {
 		reasons = append(reasons, l.explainReservedSlots())
 	}
 	if l.MaxPromptTokens > 0 {
-		reasons = append(reasons, fmt.Sprintf("best-effort prompts of over %d tokens are refused: the workers cannot "+
+		subject := "best-effort prompts"
+		if l.IsLentToStreams {
+			subject = "prompts of best-effort unary requests"
+		}
+		reasons = append(reasons, fmt.Sprintf("%s of over %d tokens are refused: the workers cannot "+
 			"cancel a prompt, the shortest deadline_ms allows %s, and the floors leave no whole worker free",
-			l.MaxPromptTokens, l.MaxCancelDelay.Round(time.Millisecond)))
+			subject, l.MaxPromptTokens, l.MaxCancelDelay.Round(time.Millisecond)))
 	}
 	return strings.Join(reasons, "; ")
 }
 
 func (l *Lending) explainReservedSlots() string {
+	if l.IsLentToStreams {
+		return fmt.Sprintf("%d of %d slots are lent only to streams and short requests: "+
+			"%d workers cannot cancel a unary request", l.ReservedSlots, l.Slots, l.NonPreemptiveWorkers)
+	}
 	cause := fmt.Sprintf("need up to %s to cancel a request", l.CancelDelay.Round(time.Millisecond))
 	if l.CancelDelay < 0 {
 		cause = "cannot cancel a request in time, or at all"

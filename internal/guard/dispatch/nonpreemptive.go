@@ -22,7 +22,7 @@ func (p *pool) canEverRun(job *Job) bool {
 	if job.isExclusive {
 		return job.slotCount <= p.getPinnedLimit()
 	}
-	if job.length == lengthShort || !p.isAllNonPreemptive {
+	if !job.mayPinSlots() || !p.isAllNonPreemptive {
 		return true
 	}
 	return job.slotCount <= p.getPinnedLimit() && job.slotCount <= max(p.maxLendable, 1)
@@ -31,7 +31,7 @@ func (p *pool) canEverRun(job *Job) bool {
 // wouldPinOtherShardSlots reports whether a lent job of several sequences needs more than w's
 // lendable slots. It would take the others from shards that count on them, and do not know.
 func (w *worker) wouldPinOtherShardSlots(job *Job) bool {
-	return job.priority != protocol.PriorityConforming && job.length != lengthShort &&
+	return job.priority != protocol.PriorityConforming && job.mayPinSlots() &&
 		w.getMissingSlots(job, setLendable) > 0
 }
 
@@ -46,7 +46,7 @@ func (a *assignedJobs) scheduleReturn(now protocol.Time, job *Job, queueWait tim
 
 // getPinDuration returns the execution time after which a job that pins a slot on w counts as short, or 0.
 func (w *worker) getPinDuration(job *Job) time.Duration {
-	if !w.nonPreemptive || job.priority == protocol.PriorityConforming || job.length != lengthMedium || job.bound <= 0 {
+	if w.canPreempt(job) || job.priority == protocol.PriorityConforming || job.length != lengthMedium || job.bound <= 0 {
 		return 0
 	}
 	return max(toDuration(job.bound*w.pool.cost.tailFactor*w.getSlowdown()-w.pool.shortSeconds), time.Microsecond)

@@ -15,7 +15,7 @@ const outputLimitMargin = 1.5
 // scheduleOutputLimit returns the limit of a job that is assigned to w, and should start by start.
 func (a *assignedJobs) scheduleOutputLimit(start protocol.Time, job *Job, w *worker) (limit protocol.OutputLimit) {
 	f, p, size := job.flow, w.pool, &job.Features.Size
-	if size.MaxTokens != 0 || f.maxRequestTokens == 0 || job.Class != protocol.Assured || w.nonPreemptive {
+	if size.MaxTokens != 0 || f.maxRequestTokens == 0 || job.Class != protocol.Assured || !w.canPreempt(job) {
 		return limit
 	}
 	limit.Tokens = f.maxRequestTokens - min(size.GetMinPromptTokens(), f.maxRequestTokens-1)
@@ -30,7 +30,8 @@ func (a *assignedJobs) scheduleOutputLimit(start protocol.Time, job *Job, w *wor
 	if !job.isProvisional {
 		// The worker also allows for such a prompt in every slot. Until then it cannot preempt the job, so the job
 		// must stay in its contract's share.
-		seconds += outputLimitMargin * w.prefillTokenTime * float64(size.GetMinPromptTokens()) * float64(w.slots)
+		promptSeconds := w.prefillTokenTime.getSeconds() * float64(size.GetMinPromptTokens())
+		seconds += outputLimitMargin * promptSeconds * float64(w.slots)
 		job.hasOutputLimit = true
 		a.outputLimits.push(&job.queueNode, job, float64(start.Add(toDuration(seconds+2*p.overhead))))
 	}

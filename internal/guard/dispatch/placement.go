@@ -78,7 +78,7 @@ func getTiers(job *Job) tiers {
 		}
 	}
 	allowed := ^setMask(0)
-	if job.length != lengthShort && !ownShare {
+	if job.mayPinSlots() && !ownShare {
 		if p.totals.pinned+job.slotCount > p.getPinnedLimit() {
 			allowed &^= nonPreemptiveSets | setLendable
 		} else if p.isSplit {
@@ -326,7 +326,7 @@ func (w *worker) getMissingSlots(job *Job, tier setMask) int32 {
 	if job.slotCount == 1 {
 		return 0
 	}
-	if tier == setLendable && job.priority != protocol.PriorityConforming && job.length != lengthShort {
+	if tier == setLendable && job.priority != protocol.PriorityConforming && job.mayPinSlots() {
 		return max(w.totals.pinned+job.getSlotCountOn(w)-w.lendable, 0)
 	}
 	usedSlots := w.assigned

@@ -43,10 +43,10 @@ type worker struct {
 
 	// sibling is a neighbour in pool.workers with the same address, or else the worker itself.
 	sibling *worker
-	// prefillTokenTime is the registration's, in seconds.
-	prefillTokenTime float64
-	addressHash      uint64
-	catalogVersion   uint64 // inventory.workersVersion when it was last listed
+	// prefillTokenTime and unaryTokenTime are the registration's.
+	prefillTokenTime, unaryTokenTime tokenTime
+	addressHash                      uint64
+	catalogVersion                   uint64 // inventory.workersVersion when it was last listed
 	// preference is the decayed count of the learner's proposals of this worker for large jobs.
 	preference  float32
 	capacityRPS uint32
@@ -72,7 +72,7 @@ type workerLoad struct {
 	position      int32 // in pool.workers, or -1
 	slots         int32 // this shard's allotment
 	assigned      int32
-	// counts splits assigned by priority; lasting counts the jobs that are not lengthShort.
+	// counts splits assigned by priority; lasting counts the jobs that are neither lengthShort nor isPreemptible.
 	counts, lasting [priorityCount]int32
 	// longCount and lightCount are the jobs of lengthLong, and those of light tenants.
 	longCount, lightCount int32
@@ -86,6 +86,8 @@ type workerLoad struct {
 	// hasUsableOtherShardSlots is set if another shard has slots here that return in time for a conforming job.
 	hasUsableOtherShardSlots bool
 	countsAsCapacity         bool
+	// pinsOnlyUnary is set if it cancels all jobs in time, except unary generations.
+	pinsOnlyUnary bool
 	// exclusiveSlots is the slots of the jobs with isExclusive.
 	exclusiveSlots int32
 	// addressRange has the workers with the same address.
@@ -121,6 +123,12 @@ type pool struct {
 	shortfall          bool
 	isAllNonPreemptive bool
 	hasNonPreemptive   bool
+	// pinsOnlyUnary is set with hasNonPreemptive if each such worker has it.
+	pinsOnlyUnary bool
+	// limitsStreamPrompts is set if maxSharedPromptTokens also applies to streams.
+	limitsStreamPrompts bool
+	// unaryTokenTime and prefillTokenTime are those of the slowest workers, in seconds.
+	unaryTokenTime, prefillTokenTime float64
 	// hasTrials follows catalog.Suspects.
 	hasTrials bool
 	// bestEffortAssignedAt is the last assignment of a best-effort job.
@@ -267,7 +275,7 @@ func (p *pool) countJob(now protocol.Time, job *Job, sign int32) {
 	delta := sign * job.slotCount
 	w.assigned += delta
 	w.counts[priority] += delta
-	if job.length != lengthShort {
+	if job.length != lengthShort && !job.isPreemptible {
 		w.lasting[priority] += delta
 		if job.hasPinLimit && priority == protocol.PriorityBorrowed {
 			w.pinLimitedBorrowed += delta
@@ -371,6 +379,8 @@ func (p *pool) estimateJob(now protocol.Time, job *Job) {
 		if job.bound*p.cost.tailFactor <= p.shortSeconds {
 			job.length = lengthShort
 		}
+	} else if p.isShortByDeclaredTimes(job, maxTokens) {
+		job.length = lengthShort
 	} else if maxTokens > untrainedLongTokens {
 		job.length = lengthLong
 	}
@@ -385,6 +395,7 @@ func (p *pool) estimateJob(now protocol.Time, job *Job) {
 		job.length = lengthLong
 	}
 	p.classifyPrompt(job)
+	job.isPreemptibleEverywhere = p.pinsOnlyUnary && !job.ignoresCancel()
 }
 
 // recordCompletion updates the pool's and the flow's measurements.

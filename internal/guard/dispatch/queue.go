@@ -45,14 +45,24 @@ type flowQueue struct {
 	node heapNode[flowQueue]
 }
 
-type flowQueues [lentPriorityCount][lengthCount]flowQueue
+// laneCount is one lane for each length class, and a second for those jobs that have isPreemptibleEverywhere.
+const laneCount = 2*lengthCount - 1
+
+func (j *Job) getLaneIndex() lengthClass {
+	if j.isPreemptibleEverywhere && j.length != lengthShort {
+		return j.length + lengthCount - 1
+	}
+	return j.length
+}
+
+type flowQueues [lentPriorityCount][laneCount]flowQueue
 
 // queues are a pool's jobs that wait for a worker.
 type queues struct {
 	conforming minHeap[Job] // by deadline
 	// lanes order the non-empty flowQueues by flow.getLoad. Length classes have
 	// separate lanes because a limit on one class must not block the others.
-	lanes        [lentPriorityCount][lengthCount]minHeap[flowQueue]
+	lanes        [lentPriorityCount][laneCount]minHeap[flowQueue]
 	queuedCounts [priorityCount]int32
 	// backlogWeight sums the weights of the flows with queued best-effort jobs.
 	backlogWeight float64
@@ -64,11 +74,11 @@ func (f *flow) getQueue(job *Job) *flowQueue {
 	if f.queues == nil {
 		f.queues = new(flowQueues)
 	}
-	return &f.queues[job.priority-protocol.PriorityBorrowed][job.length]
+	return &f.queues[job.priority-protocol.PriorityBorrowed][job.getLaneIndex()]
 }
 
 func (p *pool) getLane(job *Job) *minHeap[flowQueue] {
-	return &p.lanes[job.priority-protocol.PriorityBorrowed][job.length]
+	return &p.lanes[job.priority-protocol.PriorityBorrowed][job.getLaneIndex()]
 }
 
 // getExpiryKey returns the job's key in expiry.
@@ -156,7 +166,7 @@ func (p *pool) reorderFlow(f *flow, priority protocol.Priority) {
 		return
 	}
 	index, load := priority-protocol.PriorityBorrowed, f.getLoad(priority)
-	for length := range lengthCount {
+	for length := range laneCount {
 		if queue := &f.queues[index][length]; len(queue.jobs) > 0 {
 			p.lanes[index][length].setKey(&queue.node, load)
 		}
@@ -251,8 +261,8 @@ func (q *jobQueue) findNextJob(now protocol.Time, p *pool) (*Job, *worker) {
 }
 
 // findNextLentJob tries the head of each lane, in order of load and then arrival.
-func (q *jobQueue) findNextLentJob(now protocol.Time, lanes *[lengthCount]minHeap[flowQueue]) (*Job, *worker) {
-	var tried [lengthCount]bool
+func (q *jobQueue) findNextLentJob(now protocol.Time, lanes *[laneCount]minHeap[flowQueue]) (*Job, *worker) {
+	var tried [laneCount]bool
 	for {
 		var best *Job
 		var bestLoad float64
@@ -271,7 +281,7 @@ func (q *jobQueue) findNextLentJob(now protocol.Time, lanes *[lengthCount]minHea
 		if w := q.findWorkerForQueuedJob(now, best); w != nil {
 			return best, w
 		}
-		tried[best.length] = true
+		tried[best.getLaneIndex()] = true
 	}
 }
 
@@ -334,7 +344,7 @@ func (p *pool) checkQueueRoom(now protocol.Time, job *Job) (hasRoom bool, shedFo
 		return float64(len(jobs)) < max(limit, minLightQueueLength) && wait < maxQueueAge, 0
 	}
 	hasRoom = float64(len(jobs)) < limit && wait < maxQueueAge
-	if p.isAllNonPreemptive && job.length != lengthShort && now.Sub(f.shortStartAt) < maxShedFor {
+	if p.isAllNonPreemptive && job.mayPinSlots() && now.Sub(f.shortStartAt) < maxShedFor {
 		return hasRoom, 0 // shedding would also stop the tenant's short jobs, for which there are slots
 	}
 	return hasRoom, min(max(wait/3, minShedFor), maxShedFor)

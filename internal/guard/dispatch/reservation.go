@@ -65,7 +65,7 @@ func (f *flow) hasUnusedShare() bool {
 
 // needsLendableSlots reports whether a borrowed job may not use the reserve.
 func (j *Job) needsLendableSlots() bool {
-	return j.priority == protocol.PriorityBorrowed && j.length != lengthShort && !j.isBorrowedWithinShare()
+	return j.priority == protocol.PriorityBorrowed && j.mayPinSlots() && !j.isBorrowedWithinShare()
 }
 
 // reserveSlotsForQueuedJob follows a search that found no worker for job.

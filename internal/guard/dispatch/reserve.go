@@ -86,8 +86,7 @@ func (j *Job) isBorrowedWithinShare() bool {
 
 // isPinLimitedOn reports whether an unassigned job would count toward w.pinLimit.
 func (j *Job) isPinLimitedOn(w *worker) bool {
-	return w.nonPreemptive && j.priority != protocol.PriorityConforming && j.length != lengthShort &&
-		!j.isBorrowedWithinShare()
+	return j.pinsSlotsOn(w) && j.priority != protocol.PriorityConforming && !j.isBorrowedWithinShare()
 }
 
 // updateRetainedSlots adds to w.slots what this shard's jobs pin beyond w.lendable. After an allotment shrinks,
@@ -110,7 +109,7 @@ func (w *worker) canPreemptFor(deadline float64) bool {
 // getReclaimableSlots returns the reserved slots of a non-preemptive worker that best-effort jobs hold, and that
 // preemption takes back. They were lent before a contract with a shorter deadline was added.
 func (w *worker) getReclaimableSlots() int32 {
-	if !w.nonPreemptive || !w.canPreemptFor(w.pool.maxDeadline) {
+	if !w.nonPreemptive || w.unaryTokenTime != 0 || !w.canPreemptFor(w.pool.maxDeadline) {
 		return 0
 	}
 	limit := w.pinLimit

@@ -74,6 +74,7 @@ type tenantSpec struct {
 	burstSize      int
 	size           sizeFunc
 	omitsMaxTokens bool
+	isStream       bool
 	// statedTokens, unless 0, is the MaxTokens that every request states, whatever it generates.
 	statedTokens uint32
 	// statedPromptTokens, unless 0, is the prompt size that the scheduler sees, as for a request with an image.
@@ -90,18 +91,18 @@ type tenantSpec struct {
 
 // scenario describes a cluster, its load and its faults.
 type scenario struct {
-	seed                 uint64
-	workers, shards      int
-	gateways             int
-	workersPerAddress    int
-	slots                int // of each worker
-	cancelDelay          func(workerIndex int) time.Duration
-	commitDelay          time.Duration
-	simulator            simulator.Config
-	tenants              []tenantSpec
-	newLearner           func(*cluster) learner
-	actions              []action
-	measureFrom, runTime time.Duration
+	seed                        uint64
+	workers, shards             int
+	gateways                    int
+	workersPerAddress           int
+	slots                       int // of each worker
+	cancelDelay                 func(workerIndex int) time.Duration
+	unaryTokenTime, commitDelay time.Duration
+	simulator                   simulator.Config
+	tenants                     []tenantSpec
+	newLearner                  func(*cluster) learner
+	actions                     []action
+	measureFrom, runTime        time.Duration
 }
 
 type action struct {
@@ -166,11 +167,12 @@ func (s *scenario) buildCatalog() *catalog.Catalog {
 	workers := make([]protocol.Registration, s.workers)
 	for index := range workers {
 		workers[index] = protocol.Registration{
-			Name:        getWorkerName(index),
-			Address:     getWorkerName(index / s.workersPerAddress),
-			Slots:       uint32(s.slots),
-			CapacityRPS: uint32(s.slots * testCapacityRPS / testSlots),
-			CancelDelay: s.cancelDelay(index),
+			Name:           getWorkerName(index),
+			Address:        getWorkerName(index / s.workersPerAddress),
+			Slots:          uint32(s.slots),
+			CapacityRPS:    uint32(s.slots * testCapacityRPS / testSlots),
+			CancelDelay:    s.cancelDelay(index),
+			UnaryTokenTime: s.unaryTokenTime,
 		}
 	}
 	tenants := make([]virtualcluster.Tenant, len(s.tenants))

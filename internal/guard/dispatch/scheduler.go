@@ -154,7 +154,7 @@ func (s *Scheduler) Submit(now protocol.Time, job *Job) SubmitResult {
 		job.flow.refusedAt, job.flow = now, nil
 	case w != nil:
 		result.Placement = s.assigned.assignJob(now, job, w)
-		if job.length == lengthShort && job.priority == protocol.PriorityBestEffort {
+		if !job.mayPinSlots() && job.priority == protocol.PriorityBestEffort {
 			job.flow.shortStartAt = now
 		}
 	default:
@@ -193,6 +193,7 @@ func (s *Scheduler) Restore(now protocol.Time, job *Job, id protocol.WorkerID, p
 	p := s.prepareJob(now, job)
 	job.priority, job.worker = min(priority, protocol.PriorityBestEffort), s.inventory.getWorker(id, job.Features.Model)
 	job.slotCount = job.getSlotCountOn(job.worker)
+	job.isPreemptible = job.worker.pinsOnlyUnary && !job.ignoresCancel()
 	job.hasPinLimit = job.isPinLimitedOn(job.worker)
 	p.countJob(now, job, 1)
 	job.assignedAtStart = uint32(job.worker.assigned)

@@ -191,8 +191,8 @@ type Heartbeat struct {
 	Health       WorkerHealth
 	Register     bool
 	Registration Registration
-	// UpdatesCancelDelay says that the Registration's CancelDelay and PrefillTokenTime, which are then always sent,
-	// replace the registered ones.
+	// UpdatesCancelDelay says that the Registration's CancelDelay, PrefillTokenTime and UnaryTokenTime, which are then
+	// always sent, replace the registered ones.
 	UpdatesCancelDelay bool
 	// Problem is the reason for WorkerUnhealthy, of at most MaxProblemBytes, or "".
 	Problem string
@@ -217,6 +217,7 @@ func (h *Heartbeat) Code(c *codec.Coder) {
 	}
 	if h.Register || h.UpdatesCancelDelay {
 		codec.Duration(c, &h.Registration.PrefillTokenTime)
+		codec.Duration(c, &h.Registration.UnaryTokenTime)
 	}
 }
 
@@ -236,11 +237,15 @@ type Registration struct {
 	// PrefillTokenTime, unless 0, says that the worker reads a cancelled prompt to its end, which delays all
 	// its slots. It is the time for each of RequestSize.GetPrefillTokens.
 	PrefillTokenTime time.Duration
+	// UnaryTokenTime, unless 0, says that the worker cannot cancel a unary generation, and reads its prompt once for
+	// each sequence. CancelDelay is then that of the other jobs, and a stream's prompt can be cancelled too.
+	// It is an upper estimate of the time for each output token.
+	UnaryTokenTime time.Duration
 	// ResultRetention is how long the worker keeps an unfetched result.
 	ResultRetention time.Duration
 }
 
-// Code codes all fields except PrefillTokenTime and ResultRetention, which the earlier formats of the catalog lack.
+// Code codes all fields up to CancelDelay. The earlier formats of the catalog lack the others.
 func (r *Registration) Code(c *codec.Coder) {
 	codec.String(c, &r.Name)
 	codec.String(c, &r.Model)

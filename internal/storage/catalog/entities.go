@@ -239,10 +239,15 @@ func (w *Worker) Code(c *codec.Coder) {
 	hasRetention := w.ResultRetention != 0 || len(w.Predecessors) > 0
 	hasPrefillTokenTime := w.PrefillTokenTime != 0
 	hasRemotePredecessor := w.RemotePredecessor.ID != 0
-	codec.Flags(c, &w.Drained, &hasVersion4Predecessors, &hasPrefillTokenTime, &hasRetention, &hasRemotePredecessor)
+	hasUnaryTokenTime := w.UnaryTokenTime != 0
+	codec.Flags(c, &w.Drained, &hasVersion4Predecessors, &hasPrefillTokenTime, &hasRetention, &hasRemotePredecessor,
+		&hasUnaryTokenTime)
 	codec.Duration(c, &w.MissedSince)
 	if hasPrefillTokenTime {
 		codec.Duration(c, &w.PrefillTokenTime)
+	}
+	if hasUnaryTokenTime {
+		codec.Duration(c, &w.UnaryTokenTime)
 	}
 	if hasVersion4Predecessors {
 		w.Predecessors = decodeVersion4Predecessors(c)

@@ -37,8 +37,8 @@ func (b *Backend) updateCancelDelay(ctx context.Context, p *profile) {
 	switch {
 	case isMeasured && delay >= 0 && !p.isKnownToCancelPrompts():
 		prefillTokenTime = b.measureUncancellablePrefill(ctx, p, delay)
-	case p.progress == progressOllama, p.usesLlamaCppServer() && delay < 0:
-		// A prompt is known to delay all slots until its end, so no request is closed to find that out.
+	case p.progress == progressOllama, p.isLlamaCpp, p.usesLlamaCppServer() && delay < 0:
+		// The prompt of a unary request is known to delay all slots until its end, so none is closed to find that out.
 		prefillTokenTime = getPrefillTokenTime(b.measurePrefill(ctx, p))
 	case p.usesLlamaCppServer():
 		// It reads a cancelled input to its end. Without --embeddings it refuses the first one, which gives 0.

@@ -20,10 +20,6 @@ type Config struct {
 	// with --scheduling-policy priority favour assured requests. It is off because SGLang orders the
 	// values the other way, which no response reveals (journal/worker-hang-detection.md).
 	SendPriority bool
-	// StreamUnary rebuilds every plain unary response from a stream. The worker then sees a slowdown at the first
-	// overdue token. It is off because the result can differ from the server's own: in unary-only fields, such as
-	// SGLang's metadata, in white space and in error messages (journal/bug-rebuilt-unary-response.md).
-	StreamUnary bool
 	// ExtraFields are request fields to forward besides forwardedFields.
 	ExtraFields []string
 	// MeasureCancelDelay replaces the registration's CancelDelay by a measured one.

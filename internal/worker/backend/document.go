@@ -70,9 +70,9 @@ func (d *document) hasEmbedding() bool {
 	return gjson.Get(d.object, "data.0.embedding").Type != gjson.Null
 }
 
-// edits are changes to the members of a document. model and usage are JSON values, or "" for no change.
+// edits are changes to the members of a document. model, usage and choices are JSON values, or "" for no change.
 type edits struct {
-	model, usage                                            string
+	model, usage, choices                                   string
 	dropUsage, dropTimings, dropVerbose, dropPromptProgress bool
 }
 
@@ -90,6 +90,8 @@ func (d *document) appendEdited(output []byte, changes edits) []byte {
 			continue
 		case member.name == "usage":
 			member.value = cmp.Or(changes.usage, member.value)
+		case member.name == "choices":
+			member.value = cmp.Or(changes.choices, member.value)
 		case member.name == "model":
 			member.value = cmp.Or(changes.model, member.value)
 		}

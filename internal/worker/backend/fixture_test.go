@@ -26,9 +26,10 @@ type fixture struct {
 	backend *Backend
 	epoch   time.Time
 	lastID  uint64
-	// priority and tenant are those of the next requests.
+	// priority, tenant and preempts are those of the next requests.
 	priority protocol.Priority
 	tenant   protocol.TenantID
+	preempts bool
 
 	mutex   sync.Mutex
 	host    *core.Host
@@ -142,6 +143,7 @@ func (f *fixture) submitRequest(endpoint protocol.Endpoint, body string) uint64 
 	dispatch.Tenant = f.tenant
 	dispatch.Stream = gjson.Get(body, "stream").Bool()
 	dispatch.Assignment.Priority = f.priority
+	dispatch.Assignment.Preempt = f.preempts
 	promptCount := max(gjson.Get(body, "prompt.#").Uint(), 1)
 	if gjson.Get(body, "prompt.0").Type == gjson.Number {
 		promptCount = 1

@@ -17,22 +17,6 @@ import (
 	"github.com/floorguard/floorguard/internal/worker/core"
 )
 
-func TestPreemptibleUnaryChatOfLlamaCppFailsOnInvalidUTF8(t *testing.T) {
-	t.Parallel()
-	const reason = "an output for which the server answers 500 is billed"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		config, _ := startLlamaServer(t)
-		f := startFixture(t, config, 2, time.Second)
-		const body = llamaChat + `"max_tokens":3,"logit_bias":{"229":100}}` // Token 229 is a lead byte.
-		request := message{path: protocol.EndpointPaths[protocol.EndpointChatCompletions], body: []byte(body)}
-		expected, err := f.backend.client.fetchReply(t.Context(), request, time.Minute)
-		require.NoError(t, err)
-		require.Equal(t, http.StatusInternalServerError, expected.status)
-		result, _ := f.runChat(body)
-		require.False(t, result.Outcome.Billed, reason)
-	})
-}
-
 func TestHangOfAFullServerWithoutCountersIsFound(t *testing.T) {
 	t.Parallel()
 	const reason = "the hung server is still live"
@@ -181,26 +165,6 @@ const toolCallTemplate = "" +
 	"}{{- '<|im_end|>\\n' }}\n{%- else %}{{- '<|im_start|>user\\n<tool_response>\\n' + message.content +" +
 	" '\\n</tool_response><|im_end|>\\n' }}{%- endif %}\n{%- endfor %}\n{%- if add_generation_prompt %}{" +
 	"{- '<|im_start|>assistant\\n' }}{%- endif %}"
-
-func TestPreemptibleUnaryChatWithToolsKeepsItsLogprobs(t *testing.T) {
-	t.Parallel()
-	const reason = "a token has no logprobs entry"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		config, _ := startLlamaServer(t, "--jinja", "--chat-template", toolCallTemplate)
-		f := startFixture(t, config, 2, time.Second)
-		const body = llamaChat + `"max_tokens":3,"logprobs":true,` +
-			`"logit_bias":{"123":100,"63":50},"frequency_penalty":80,"repeat_last_n":1,` + // The output is "x<x".
-			`"tools":[{"type":"function","function":{"name":"f","parameters":{"type":"object"}}}]}`
-		const countPath = "choices.0.logprobs.content.#"
-		request := message{path: protocol.EndpointPaths[protocol.EndpointChatCompletions], body: []byte(body)}
-		expected, err := f.backend.client.fetchReply(t.Context(), request, time.Minute)
-		require.NoError(t, err)
-		require.EqualValues(t, 3, gjson.GetBytes(expected.body, countPath).Int(), "%s", expected.body)
-		result, _ := f.runChat(body)
-		require.True(t, result.Outcome.Billed)
-		require.EqualValues(t, 3, gjson.GetBytes(result.Body, countPath).Int(), reason)
-	})
-}
 
 func TestLlamaCppGetsAPatternForWordsOfAMinimumLength(t *testing.T) {
 	const reason = "a pattern that the server can serve is refused"

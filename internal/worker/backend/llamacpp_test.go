@@ -150,7 +150,7 @@ func TestLlamaServerCancellationAndPause(t *testing.T) {
 	require.True(t, result.Outcome.Billed)
 }
 
-func TestLlamaServerGivesTheSameUnaryResponseThroughAStream(t *testing.T) {
+func TestUnaryResponseOfLlamaServerIsItsOwnWithTheUsageOfAllChoices(t *testing.T) {
 	t.Parallel()
 	config, _ := startLlamaServer(t)
 	f := startFixture(t, config, 2, time.Second)
@@ -193,20 +193,6 @@ func TestLlamaServerGivesTheSameUnaryResponseThroughAStream(t *testing.T) {
 	}
 	invalid, _ := f.runChat(`{"model":"m"}`)
 	require.EqualValues(t, 400, invalid.Outcome.BackendStatus)
-}
-
-// llama.cpp continues a closed unary request for as long as another one streams.
-func TestLlamaServerStopsACancelledUnaryJobBesideAStream(t *testing.T) {
-	t.Parallel()
-	config, _ := startLlamaServer(t)
-	f := startFixture(t, config, 2, time.Second)
-	f.submitRequest(protocol.EndpointChatCompletions, llamaChat+`"max_tokens":60000,"stream":true}`)
-	for _, fields := range []string{`"n":1`, `"logprobs":true`, `"n_probs":1`, `"verbose":true`} {
-		unary := f.submitRequest(protocol.EndpointChatCompletions, llamaChat+`"max_tokens":60000,`+fields+`}`)
-		require.Eventually(t, func() bool { return countBusySlots(t, f) == 2 }, 10*time.Second, 20*time.Millisecond)
-		f.cancelRequest(unary)
-		require.Eventually(t, func() bool { return countBusySlots(t, f) == 1 }, 3*time.Second, 20*time.Millisecond)
-	}
 }
 
 func TestStoppedLlamaServerFailsItsUnaryRequests(t *testing.T) {

@@ -81,7 +81,7 @@ func TestLlamaServerPreemptsAPromptThatDelaysAConformingJob(t *testing.T) {
 	f := startFixture(t, config, 2, 10*time.Millisecond)
 	long := f.submitRequest(
 		protocol.EndpointCompletions,
-		`{"max_tokens":1,"prompt":"`+strings.Repeat("word ", 6000)+`"}`,
+		`{"max_tokens":1,"stream":true,"prompt":"`+strings.Repeat("word ", 6000)+`"}`,
 	)
 	require.Eventually(t, func() bool { return countBusySlots(t, f) == 1 }, 30*time.Second, 20*time.Millisecond)
 

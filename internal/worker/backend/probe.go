@@ -148,7 +148,13 @@ func (b *Backend) learnServer(ctx context.Context) error {
 	var cancelDelay string
 	var prefillTokenTime time.Duration
 	var stopsOnHalfClose bool
-	b.driver.Update(func(protocol.Time, *core.Host) {
+	b.driver.Update(func(_ protocol.Time, host *core.Host) {
+		var unaryTokenTime time.Duration
+		if p.isLlamaCpp && p.endpoint != protocol.EndpointEmbeddings {
+			// It continues a closed unary request. A probe's prompt is a batch like that of a step with full slots.
+			unaryTokenTime = max(p.probeTime, b.worker.MeasuredTokenTime, time.Microsecond)
+		}
+		host.SetUnaryTokenTime(b.worker, unaryTokenTime)
 		cancelDelay = b.worker.CancelDelay.String()
 		prefillTokenTime = b.worker.PrefillTokenTime
 		stopsOnHalfClose = b.stopsOnHalfClose
@@ -161,7 +167,7 @@ func (b *Backend) learnServer(ctx context.Context) error {
 		"limit_field", p.getLimitField(p.endpoint), "accepts_priority", p.acceptsPriority,
 		"accepts_cache_salt", p.acceptsCacheSalt,
 		"counts_each_event", p.hasEventUsage || p.isLlamaCpp, "shows_progress", p.progress != progressNone,
-		"rebuilds_unary", p.isLlamaCpp || b.config.StreamUnary, "cancel_delay", cancelDelay,
+		"cancels_unary", !p.isLlamaCpp, "cancel_delay", cancelDelay,
 		"stops_on_half_close", stopsOnHalfClose, "uncancellable_prompt_token_time", prefillTokenTime.String())
 	return ctx.Err()
 }

@@ -11,11 +11,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/worker/backend/httpclient"
-	"github.com/floorguard/floorguard/internal/worker/core"
 )
-
-// llamaCppTopLogprobs is llama.cpp's default of top_logprobs.
-const llamaCppTopLogprobs = "20"
 
 // rewrittenRequest is a tenant's request as the model server receives it.
 type rewrittenRequest struct {
@@ -29,12 +25,8 @@ type rewrittenRequest struct {
 	hasTools bool
 	// ignoresClose says that the server would continue the request after its connection closed.
 	ignoresClose bool
-	// mayWithholdText says that the stream of a unary text completion may lack the start of a stop string.
-	mayWithholdText bool
-	// draftLogprobFields is the result of getDraftLogprobFields for a unary job that llama.cpp runs as a stream.
-	draftLogprobFields string
 	// The fields below name the parts of a stream that the agent asked for and the tenant did not.
-	hidesUsage, hidesEventUsage, hidesEventTimings, hidesPromptProgress, hidesLogprobs bool
+	hidesUsage, hidesEventUsage, hidesEventTimings, hidesPromptProgress bool
 }
 
 // rewriteRequest sets the fields that the worker controls and keeps the values of the forwarded ones.
@@ -76,8 +68,7 @@ func (b *Backend) rewriteRequest(p *profile, c *call, body []byte) (request rewr
 	}
 	if job.Endpoint != protocol.EndpointEmbeddings {
 		fields.moveTokenLimit(p.getLimitField(job.Endpoint))
-		request.isStream = job.Stream || p.isLlamaCpp && fields.prepareLlamaCppStream(job) ||
-			b.config.StreamUnary && fields.isPlain()
+		request.isStream = job.Stream
 		request.ignoresClose = p.isLlamaCpp && !request.isStream
 	}
 	if job.Endpoint == protocol.EndpointEmbeddings {
@@ -91,48 +82,16 @@ func (b *Backend) rewriteRequest(p *profile, c *call, body []byte) (request rewr
 	}
 	if request.isStream {
 		var options jsonObject
-		if job.Stream && streamOptions.IsObject() {
+		if streamOptions.IsObject() {
 			options, _ = parseObject([]byte(streamOptions.Raw), func(name string) bool { return forwardedStreamOptions[name] })
-		} else if job.Stream && streamOptions.Type != gjson.Null {
+		} else if streamOptions.Type != gjson.Null {
 			return request, errors.New("stream_options must be a JSON object")
 		}
-		if p.isLlamaCpp && !job.Stream {
-			request.draftLogprobFields = fields.getDraftLogprobFields()
-			request.requestWithheldText(&fields, job.Endpoint)
-		}
 		request.addStreamFields(&fields, options)
-		request.hidesUsage = request.hidesUsage && job.Stream
 		p.prepareStream(&request.message)
 	}
 	request.body = fields.encodeObject()
 	return request, nil
-}
-
-// prepareLlamaCppStream reports whether a unary job runs as a stream on llama.cpp, where only a stream can be stopped.
-// A stream withholds the end of an output that max_tokens cuts, and lacks the verbose output and the logprobs of a
-// tool call's syntax. So a conforming job, which preemption spares, stays unary if it has such a field. One with
-// several sequences still needs a stream for their token counts, and only streams can be sent in parts.
-func (o *jsonObject) prepareLlamaCppStream(job *core.Job) bool {
-	hasToolLogprobs := o.hasValue("tools") && o.hasValue("logprobs", "n_probs")
-	isLimited := job.Size.MaxTokens != 0 && job.Size.GetSequences() == 1
-	needsUnary := isLimited || hasToolLogprobs || o.hasValue("verbose")
-	if job.Assignment.Priority == protocol.PriorityConforming && needsUnary && !o.needsParts(job) {
-		return false
-	}
-	o.deleteFields("return_progress") // The server ignores it in a unary request.
-	if hasToolLogprobs && o.hasValue("logprobs") {
-		// The server refuses logprobs in a stream with tools, and accepts its own name for them.
-		o.setField("n_probs", llamaCppTopLogprobs)
-		if count := gjson.Parse(o.getField("top_logprobs")); count.Type == gjson.Number {
-			o.setField("n_probs", strconv.FormatInt(max(count.Int(), 1), 10))
-		}
-		o.deleteFields("logprobs", "top_logprobs")
-	}
-	if job.Endpoint == protocol.EndpointChatCompletions {
-		// A unary response starts with the text of a final assistant message. A stream does so only with echo.
-		o.setField("echo", "true")
-	}
-	return true
 }
 
 func buildTraceHeader(trace protocol.TraceContext) []byte {

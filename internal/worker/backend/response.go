@@ -26,8 +26,6 @@ type relay struct {
 	head    httpclient.Head
 	counter tokenCounter
 	scanner eventScanner
-	// assembler is set if the job is unary and the server answers with a stream.
-	assembler *unaryAssembler
 	// body is a unary response, or the start of an error response. While a long response of unknown length
 	// arrives, it is only the part after blocks.
 	body   []byte
@@ -38,19 +36,21 @@ type relay struct {
 	usageEvent []byte
 	// echoedChoices are the indexes of the choices whose echo came in a hidden progress event.
 	echoedChoices []int64
-	// withheld has each choice of a request with mayWithholdText.
-	withheld indexedValues[withheldText]
 	// trailerTimer is set from [DONE] on.
 	trailerTimer *time.Timer
-	// sequences is set if the request is sent in parts.
+	// sequences is set if the stream is sent in parts.
 	sequences *sequenceBatch
 }
 
 func (r *relay) sendRequest() {
-	if r.sequences = newSequenceBatch(r.request, r.call.job); r.sequences != nil {
-		r.sendNextSequences()
-	} else {
+	switch batch := newSequenceBatch(r.request, r.call.job); {
+	case batch == nil:
 		r.backend.client.sendMessage(&r.call.exchange, &r.request.message, r)
+	case r.request.isStream:
+		r.sequences = batch
+		r.sendNextSequences()
+	default:
+		go r.backend.runUnaryParts(r.call, batch)
 	}
 }
 
@@ -61,10 +61,6 @@ func (r *relay) HandleHead(head httpclient.Head) error {
 	case head.Status != http.StatusOK:
 	case r.request.isStream:
 		r.scanner = eventScanner{handler: r, maxEventBytes: maxBytes}
-		if !r.call.job.Stream && r.assembler == nil {
-			r.assembler = newUnaryAssembler(r.call.job.Endpoint, maxBytes)
-			r.assembler.hidesLogprobs = r.request.hidesLogprobs
-		}
 	case head.ContentLength > maxBytes:
 		return errOutputTooLarge
 	case head.ContentLength > 0:
@@ -104,9 +100,6 @@ func (r *relay) HandleEnd(err error) {
 		return
 	}
 	byteCount := r.blocks.byteCount + len(r.body)
-	if r.assembler != nil {
-		byteCount = r.assembler.byteCount
-	}
 	if !r.counter.hasPromptCount {
 		byteCount += len(r.request.body)
 	}
@@ -190,7 +183,7 @@ func (r *relay) finishUnary() error {
 	return nil
 }
 
-func (r *relay) finishStream() (err error) {
+func (r *relay) finishStream() error {
 	if r.trailerTimer != nil {
 		r.trailerTimer.Stop()
 	}
@@ -200,21 +193,11 @@ func (r *relay) finishStream() (err error) {
 	if len(r.usageEvent) > 0 && !r.request.hidesUsage {
 		r.emitEvent(r.usageEvent, false)
 	}
-	if r.assembler != nil && r.request.profile.isLlamaCpp {
-		err = r.checkWithheldTokens()
-	}
-	if r.assembler != nil && err == nil {
-		r.body, err = r.assembler.encodeResponse()
-	}
-	return err
+	return nil
 }
 
 // handleComment keeps the client's connection alive. A comment is no progress: a server's front end writes it.
-func (r *relay) handleComment() {
-	if r.assembler == nil {
-		r.emitEvent([]byte(": keep-alive\n\n"), false)
-	}
-}
+func (r *relay) handleComment() { r.emitEvent([]byte(": keep-alive\n\n"), false) }
 
 // eventScratch is the memory for handling one event. It is pooled, so that it stays in the processor's cache.
 type eventScratch struct {
@@ -246,9 +229,6 @@ func (r *relay) handleEvent(data []byte) error {
 	if err != nil {
 		return err
 	}
-	if r.request.mayWithholdText {
-		r.recordWithheldText(d, summary.hasContent)
-	}
 	if !summary.hasContent && r.isRepeatedRole(d) {
 		return nil
 	}
@@ -258,7 +238,7 @@ func (r *relay) handleEvent(data []byte) error {
 		dropTimings: summary.hasContent && r.request.hidesEventTimings && !d.usage.IsObject(),
 	}
 	if r.request.profile.isLlamaCpp && len(r.counter.sequences.others) > 0 && d.usage.IsObject() {
-		changes.usage = r.counter.formatUsage()
+		changes.usage = formatUsage(r.counter.prompt, r.counter.completion)
 	}
 	scratch.encodeEvent(changes)
 	if summary.choiceCount == 0 && d.usage.IsObject() {
@@ -267,20 +247,11 @@ func (r *relay) handleEvent(data []byte) error {
 		return nil
 	}
 	r.emitEvent(scratch.edited, summary.hasContent)
-	if r.assembler == nil {
-		return nil
-	}
-	if summary.hasContent && r.request.draftLogprobFields != "" && r.assembler.err == nil {
-		r.addDraftLogprobs(d)
-	}
-	return r.assembler.err
+	return nil
 }
 
 func (r *relay) emitEvent(event []byte, hasContent bool) {
 	c := r.call
-	if r.assembler != nil {
-		r.assembler.addEvent(event)
-	}
 	r.backend.driver.Update(func(now protocol.Time, host *core.Host) {
 		if hasContent {
 			r.backend.recordOutput(now)
@@ -293,13 +264,9 @@ func (r *relay) emitEvent(event []byte, hasContent bool) {
 			if c.closesAtFirstToken && c.closedAt == 0 {
 				r.backend.stopCall(now, c)
 			}
-		}
-		switch {
-		case r.assembler != nil:
-		case hasContent:
 			c.firstToken = r.firstToken
 			host.Emit(now, c.job, event, r.counter.getTokens())
-		default:
+		} else {
 			host.EmitMetadata(now, c.job, event)
 		}
 	})

@@ -15,6 +15,7 @@ import (
 
 // sequenceBatch sends a request with more sequences than the job has slots as consecutive streams, which one relay
 // joins. llama.cpp would run it on all of its slots, including those of other workers, and queue the rest.
+// Each part of a unary request is one sequence (runUnaryParts).
 type sequenceBatch struct {
 	fields jsonObject
 	// prompts is nil for a chat.
@@ -34,16 +35,20 @@ type sequenceBatch struct {
 // newSequenceBatch returns nil if the request needs only one part.
 func newSequenceBatch(request *rewrittenRequest, job *core.Job) *sequenceBatch {
 	sequenceCount := int(job.Size.GetSequences())
-	if !request.profile.isLlamaCpp || !request.isStream || sequenceCount == 1 {
+	if !request.profile.isLlamaCpp || sequenceCount == 1 {
 		return nil
+	}
+	slotCount := job.SlotCount
+	if !request.isStream {
+		slotCount = 1
 	}
 	hasMedia := job.Endpoint == protocol.EndpointChatCompletions &&
 		hasMediaPart(gjson.Get(aliasString(request.body), "messages"))
-	if sequenceCount <= job.SlotCount && !hasMedia {
+	if sequenceCount <= slotCount && !hasMedia {
 		return nil
 	}
 	batch := &sequenceBatch{
-		choicesPerPrompt: int(request.choicesPerPrompt), slotCount: job.SlotCount, seed: -1, hasMedia: hasMedia,
+		choicesPerPrompt: int(request.choicesPerPrompt), slotCount: slotCount, seed: -1, hasMedia: hasMedia,
 	}
 	batch.fields, _ = parseObject(request.body, func(string) bool { return true }) // rewriteRequest has encoded it.
 	if job.Endpoint == protocol.EndpointCompletions {
@@ -51,7 +56,7 @@ func newSequenceBatch(request *rewrittenRequest, job *core.Job) *sequenceBatch {
 	}
 	// The job's count is higher with best_of, which llama.cpp ignores, and lower with an invalid n, which it refuses.
 	batch.sequenceCount = max(len(batch.prompts), 1) * min(batch.choicesPerPrompt, sequenceCount+1)
-	if batch.sequenceCount <= job.SlotCount && !hasMedia || batch.sequenceCount > sequenceCount {
+	if batch.sequenceCount <= slotCount && !hasMedia || batch.sequenceCount > sequenceCount {
 		return nil
 	}
 	if seed := gjson.Parse(
@@ -73,12 +78,6 @@ func hasMediaPart(messages gjson.Result) bool {
 		}
 	}
 	return false
-}
-
-// needsParts reports whether newSequenceBatch splits the request if it is a stream.
-func (o jsonObject) needsParts(job *core.Job) bool {
-	sequenceCount := int(job.Size.GetSequences())
-	return sequenceCount > 1 && (sequenceCount > job.SlotCount || hasMediaPart(gjson.Parse(o.getField("messages"))))
 }
 
 // hasNextPart accepts a nil batch.

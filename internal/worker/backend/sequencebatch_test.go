@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"sort"
 	"strings"
 	"sync"
@@ -25,6 +26,15 @@ import (
 type requestRecorder struct {
 	mutex          sync.Mutex
 	sequenceCounts []int
+	// openCount counts the requests that await the head of their response.
+	openCount, maxOpenCount int
+}
+
+func (r *requestRecorder) takeMaxOpenCount() (count int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	count, r.maxOpenCount = r.maxOpenCount, 0
+	return count
 }
 
 func (r *requestRecorder) takeSequenceCounts() (counts []int) {
@@ -40,6 +50,14 @@ func startRecordingProxy(t *testing.T, config *Config) *requestRecorder {
 	require.NoError(t, err)
 	recorder, proxy := new(requestRecorder), httputil.NewSingleHostReverseProxy(target)
 	proxy.Transport = &http.Transport{DisableKeepAlives: true}
+	proxy.ModifyResponse = func(response *http.Response) error {
+		if request := response.Request; request.Method == http.MethodPost && request.Header.Get("Floorguard-Probe") == "" {
+			recorder.mutex.Lock()
+			recorder.openCount--
+			recorder.mutex.Unlock()
+		}
+		return nil
+	}
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodPost {
 			body := readBody(request)
@@ -48,6 +66,8 @@ func startRecordingProxy(t *testing.T, config *Config) *requestRecorder {
 				count := max(len(listPrompts(gjson.Get(body, "prompt"))), 1) * max(int(gjson.Get(body, "n").Int()), 1)
 				recorder.mutex.Lock()
 				recorder.sequenceCounts = append(recorder.sequenceCounts, count)
+				recorder.openCount++
+				recorder.maxOpenCount = max(recorder.maxOpenCount, recorder.openCount)
 				recorder.mutex.Unlock()
 			}
 		}
@@ -79,8 +99,14 @@ func TestLlamaServerGetsNoMoreSequencesThanTheWorkerHasSlots(t *testing.T) {
 	} {
 		expected, _ := whole.waitForResult(whole.submitRequest(getEndpoint(body), body))
 		recorder.takeSequenceCounts()
+		recorder.takeMaxOpenCount()
 		actual, _ := split.waitForResult(split.submitRequest(getEndpoint(body), body))
+		sequenceCount := int(gjson.GetBytes(actual.Body, "choices.#").Int())
+		assert.Equal(t, slices.Repeat([]int{1}, sequenceCount), recorder.takeSequenceCounts(), body)
+		assert.LessOrEqual(t, recorder.takeMaxOpenCount(), 2, body)
+		streamed, _ := split.waitForResult(split.submitRequest(getEndpoint(body), `{"stream":true,`+body[1:]))
 		assert.Equal(t, expectedCounts, recorder.takeSequenceCounts(), body)
+		assert.Equal(t, actual.Outcome.PromptTokens, streamed.Outcome.PromptTokens, body)
 		require.True(t, actual.Outcome.Billed && !actual.Outcome.Estimated, "%s: %s", body, actual.Body)
 		const stableFields = "[@keys,object,usage.prompt_tokens,usage.completion_tokens,choices.#.index,choices.#.finish_reason]"
 		assert.JSONEq(t, gjson.GetBytes(expected.Body, stableFields).Raw, gjson.GetBytes(actual.Body, stableFields).Raw, body)
@@ -165,7 +191,8 @@ func TestConformingUnaryRequestStaysWithinTheSlotsOnLlamaCpp(t *testing.T) {
 	result, _ := f.waitForResult(
 		f.submitRequest(protocol.EndpointCompletions, `{"max_tokens":3,"verbose":true,"prompt":["a","b","c"]}`),
 	)
-	require.Equal(t, []int{2, 1}, recorder.takeSequenceCounts(), "the server got more sequences than --slots")
+	require.Equal(t, []int{1, 1, 1}, recorder.takeSequenceCounts())
+	require.LessOrEqual(t, recorder.takeMaxOpenCount(), 2, "the server got more sequences than --slots")
 	require.EqualValues(t, 9, result.Outcome.CompletionTokens)
 }
 

@@ -38,37 +38,3 @@ func (b *Backend) checkSpeculation(ctx context.Context, p *profile) error {
 	}
 	return err
 }
-
-// addDraftLogprobs takes an event with content. llama.cpp computes no probabilities in a speculative step. Its stream
-// then has no logprobs, and its unary response has a placeholder, which this adds. The event lacks the token's ID.
-func (r *relay) addDraftLogprobs(d *document) {
-	choice := d.choices.Get("0")
-	if readCount(d.timings, "draft_n") == 0 || choice.Get("logprobs").IsObject() || choice.Get("finish_reason").Str != "" {
-		return
-	}
-	var token string
-	for _, path := range []string{
-		"text", "delta.reasoning_content", "delta.content", "delta.tool_calls.0.function.arguments",
-	} {
-		token += choice.Get(path).Str
-	}
-	byteValues := make([]int, len(token))
-	for index := range byteValues {
-		byteValues[index] = int(token[index])
-	}
-	tokenFields, _ := encodeJSON(map[string]any{"token": token, "bytes": byteValues}) // These types always encode.
-	entry := strings.TrimSuffix(string(tokenFields), "}") + "," + r.request.draftLogprobFields + "}"
-	r.assembler.addLogprobs(r.assembler.choices[choice.Get("index").Int()], gjson.Parse(`{"content":[`+entry+`]}`))
-}
-
-// getDraftLogprobFields returns the JSON members of llama.cpp's placeholder, or "" if the request has no logprobs.
-func (o jsonObject) getDraftLogprobFields() string {
-	switch {
-	case !o.hasValue("logprobs", "n_probs"):
-		return ""
-	case o.hasValue("post_sampling_probs"):
-		return `"prob":1.0,"top_probs":[]`
-	default:
-		return `"logprob":0.0,"top_logprobs":[]`
-	}
-}

@@ -115,9 +115,7 @@ func TestRebuiltResponseHasTheLogprobsOfDraftedTokens(t *testing.T) {
 func TestRebuiltResponseHasTheIDsOfDraftedTokens(t *testing.T) {
 	t.Parallel()
 	const reason = "the entry of a drafted token has no id"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		expected, actual := fetchDraftedLogprobs(startSpeculativeFixture(t), protocol.EndpointCompletions, `"logprobs":1`)
-		const path = "0.0.content.#.id"
-		require.Equal(t, gjson.Get(expected, path).Raw, gjson.Get(actual, path).Raw, reason)
-	})
+	expected, actual := fetchDraftedLogprobs(startSpeculativeFixture(t), protocol.EndpointCompletions, `"logprobs":1`)
+	const path = "0.0.content.#.id"
+	require.Equal(t, gjson.Get(expected, path).Raw, gjson.Get(actual, path).Raw, reason)
 }

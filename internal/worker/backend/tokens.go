@@ -79,16 +79,6 @@ type sequenceCount struct {
 	isStarted, isFinished bool
 	// echoTokens is the part of the choice's content so far that counts as its echoed prompt.
 	echoTokens int64
-	end        sequenceEnd
-}
-
-// sequenceEnd is the state of a choice when its finish_reason arrived.
-type sequenceEnd struct {
-	// streamedTokens is the count of the earlier events, and isCounted says that it is no estimate.
-	streamedTokens int64
-	isCounted      bool
-	// isTruncated says that the finish_reason is "length".
-	isTruncated bool
 }
 
 // documentSummary is what a relay needs to know of a document's choices.
@@ -153,10 +143,10 @@ func (t *tokenCounter) checkRepetition() error {
 	return &invalidOutputError{fmt.Sprintf("the model repeated one token over %d times", maxOllamaRepeatCount)}
 }
 
-// formatUsage returns the totals as a usage object.
-func (t *tokenCounter) formatUsage() string {
+// formatUsage returns a usage object.
+func formatUsage(prompt, completion int64) string {
 	return fmt.Sprintf(`{"completion_tokens":%d,"prompt_tokens":%d,"total_tokens":%d}`,
-		t.completion, t.prompt, t.prompt+t.completion)
+		completion, prompt, prompt+completion)
 }
 
 // addDocument counts a unary response or an event. It fails if the server aborted a choice.
@@ -193,9 +183,6 @@ func (t *tokenCounter) addDocument(d *document) (summary documentSummary, err er
 		if finishReason != "" && !sequence.isFinished {
 			sequence.isFinished = true
 			t.unfinishedCount--
-			sequence.end = sequenceEnd{
-				streamedTokens: sequence.tokens, isCounted: !sequence.isEstimated, isTruncated: finishReason == "length",
-			}
 		}
 	}
 
@@ -208,8 +195,6 @@ func (t *tokenCounter) addDocument(d *document) (summary documentSummary, err er
 	switch {
 	case prompt == 0 && completion == 0:
 		// Ollama puts zero usage into each event of a text completion.
-	case p.isLlamaCpp && !t.request.isStream && summary.choiceCount > 0:
-		t.addSequenceReport(d.choices.Get("0.index").Int(), prompt, completion)
 	case p.isLlamaCpp && t.request.isStream:
 		t.addSequenceReport(t.latestIndex, prompt, completion)
 	case p.hasEventUsage && t.request.isStream && summary.choiceCount == 1:

@@ -1,103 +1,121 @@
 package backend
 
 import (
-	"encoding/json"
+	"fmt"
 	"net/http"
-	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/worker/core"
 )
 
-func startStreamingUnaryFixture(t *testing.T, events ...string) *fixture {
-	config := startMock(t, func(writer http.ResponseWriter, request *http.Request) {
-		if !gjson.Get(readBody(request), "stream").Bool() {
-			writeFlushed(writer, unaryBody)
-			return
-		}
-		for _, event := range events {
-			writeFlushed(writer, "data: "+event+"\n\n")
-		}
-		writeFlushed(writer, usageEvent+doneEvent)
-	}, nil)
-	config.StreamUnary = true
-	return startFixture(t, config, 1, 0)
-}
-
-func TestPlainUnaryRequestIsRebuiltFromItsStream(t *testing.T) {
-	f := startStreamingUnaryFixture(
-		t,
-		`{"id":"c","object":"chat.completion.chunk","choices":[{"index":0,"delta":{"role":"assistant","content":null},"finish_reason":null}]}`,
-		`{"choices":[{"index":0,"delta":{"reasoning_content":"r","tool_calls":[]}}]}`,
-		`{"choices":[{"index":0,"delta":{"content":"<\"a"}}]}`,
-		`{"choices":[{"index":0,"delta":{"content":"ü"},"finish_reason":"stop"}],"timings":{"n":1}}`,
-		`{"id":null,"choices":[{"index":0,"delta":{},"finish_reason":null}]}`,
-	)
-	result, stream := f.runChat(`{"messages":[],"max_tokens":9}`)
-	require.JSONEq(
-		t,
-		`{"id":"c","object":"chat.completion","timings":{"n":1},"usage":{"prompt_tokens":7,"completion_tokens":9},
-		"choices":[{"index":0,"finish_reason":"stop","message":{"role":"assistant","content":"<\"aü","reasoning_content":"r"}}]}`,
-		string(result.Body),
-	)
-	require.Empty(t, stream)
-	require.Equal(
-		t,
-		protocol.Outcome{Billed: true, PromptTokens: 7, CompletionTokens: 9, Execution: result.Outcome.Execution},
-		result.Outcome,
-	)
-
-	for _, body := range []string{`{"tools":[]}`, `{"logprobs":true}`, `{"n":2}`} {
-		result, _ = f.runChat(body)
-		require.JSONEq(t, unaryBody, string(result.Body), "%s is forwarded as a unary request", body)
-	}
-}
-
-func TestUnaryRequestFailsIfItsStreamCannotBeRebuilt(t *testing.T) {
-	large := `{"choices":[{"delta":{"content":"` + strings.Repeat("a", testMaxOutputBytes/2) + `"}}]}`
-	for name, events := range map[string][]string{
-		"audio":     {`{"choices":[{"delta":{"audio":{"data":"a"}},"finish_reason":"stop"}]}`},
-		"no choice": nil,
-		"too large": {large, large, large},
+func TestPreemptibleUnaryResponseOfLlamaCppKeepsItsEnd(t *testing.T) {
+	t.Parallel()
+	config, _ := startLlamaServer(t)
+	config.ExtraFields = []string{"grammar"}
+	f := startFixture(t, config, 2, time.Second)
+	for _, fields := range []string{
+		`"prompt":"a","stop":["abd"]`, `"prompt":"a","stop":"xabd","n":2`, `"prompt":["a","b","c"],"stop":["bc","cd"]`,
+		`"prompt":"a","stop":["abd"],"temperature":1,"seed":1`, `"prompt":"a","stop":["c"]`,
 	} {
-		result, _ := startStreamingUnaryFixture(t, events...).runChat(`{}`)
-		expected := protocol.CodeWorkerError
-		if name == "too large" {
-			expected = protocol.CodeOutputTooLarge
+		for maxTokens := 1; maxTokens <= 5; maxTokens++ {
+			body := fmt.Sprintf(`{%s,"grammar":"root ::= \"xabc\"","max_tokens":%d}`, fields, maxTokens)
+			request := message{path: protocol.EndpointPaths[protocol.EndpointCompletions], body: []byte(body)}
+			expected, err := f.backend.client.fetchReply(t.Context(), request, time.Minute)
+			require.NoError(t, err)
+			actual, _ := f.waitForResult(f.submitRequest(protocol.EndpointCompletions, body))
+			require.True(t, actual.Outcome.Billed, "%s: %s", body, actual.Body)
+			require.JSONEq(t, gjson.GetBytes(expected.body, "choices").Raw, gjson.GetBytes(actual.Body, "choices").Raw, body)
 		}
-		require.Equal(t, expected, result.Outcome.Cause, name)
-		require.False(t, result.Outcome.Billed, name)
 	}
 }
 
-func TestToolCallsAreRebuiltFromTheirParts(t *testing.T) {
-	result, _ := startStreamingUnaryFixture(
-		t,
-		`{"choices":[{"delta":{"tool_calls":[{"index":0,"id":"a","type":"function","function":{"name":"f","arguments":"{"}}]}}]}`,
-		`{"choices":[{"delta":{"tool_calls":[{"index":1,"id":"b","function":{"name":"g"}}]}}]}`,
-		`{"choices":[{"delta":{"tool_calls":[{"index":0,"function":{"arguments":"}"}}]},"finish_reason":"tool_calls"}]}`,
-	).runChat(`{}`)
-	require.JSONEq(t, `[{"id":"a","type":"function","function":{"name":"f","arguments":"{}"}},
-		{"id":"b","function":{"name":"g","arguments":""}}]`, gjson.GetBytes(result.Body, "choices.0.message.tool_calls").Raw)
+func TestUnaryRequestThatIsCutWithinAStopStringCompletes(t *testing.T) {
+	t.Parallel()
+	config, _ := startLlamaServer(t)
+	config.ExtraFields = []string{"grammar"}
+	f := startFixture(t, config, 2, time.Second)
+	for index, expected := range []string{"x", "xy", "xya", "xyab", "xyabc", "xyabc"} {
+		result, _ := f.runChat(
+			llamaChat + fmt.Sprintf(`"grammar":"root ::= \"xyabc\"","stop":["xz","abd"],"n":2,"max_tokens":%d}`, index+1))
+		require.True(t, result.Outcome.Billed, "max_tokens %d: %s", index+1, result.Body)
+		require.Equal(t, expected, gjson.GetBytes(result.Body, "choices.1.message.content").Str)
+	}
+	for _, token := range []string{"1", "229"} { // BOS has no text, and token 229 is a lead byte.
+		result, _ := f.waitForResult(f.submitRequest(protocol.EndpointCompletions,
+			`{"prompt":"a","stop":["###"],"max_tokens":1,"logit_bias":{"`+token+`":100}}`))
+		require.True(t, result.Outcome.Billed, "token %s: %s", token, result.Body)
+	}
 }
 
-func FuzzUnaryAssembler(f *testing.F) {
-	f.Add(
-		`{"choices":[{"index":1,"text":"a","delta":{"content":"b"}}],"id":1}`,
-		`{"choices":[{"index":1,"text":null,"delta":7}]}`,
-	)
-	f.Fuzz(func(t *testing.T, first, second string) {
-		assembler := newUnaryAssembler(protocol.EndpointChatCompletions, testMaxOutputBytes)
-		for _, event := range []string{first, second} {
-			if _, err := parseDocument([]byte(event)); err == nil {
-				assembler.addEvent([]byte("data: " + event + "\n\n"))
-			}
-		}
-		if body, err := assembler.encodeResponse(); err == nil {
-			require.True(t, json.Valid(body))
-		}
-	})
+func TestPreemptibleUnaryChatOfLlamaCppKeepsItsEnd(t *testing.T) {
+	t.Parallel()
+	const reason = "the response lacks the start of a stop string"
+	config, _ := startLlamaServer(t)
+	config.ExtraFields = []string{"grammar"}
+	f := startFixture(t, config, 2, time.Second)
+	result, _ := f.runChat(llamaChat + `"grammar":"root ::= \"xabc\"","stop":["abd"],"max_tokens":3}`)
+	require.True(t, result.Outcome.Billed)
+	require.Equal(t, "xab", gjson.GetBytes(result.Body, "choices.0.message.content").Str, reason)
+}
+
+func TestPreemptibleUnaryChatOfLlamaCppFailsOnInvalidUTF8(t *testing.T) {
+	t.Parallel()
+	const reason = "an output for which the server answers 500 is billed"
+	config, _ := startLlamaServer(t)
+	f := startFixture(t, config, 2, time.Second)
+	const body = llamaChat + `"max_tokens":3,"logit_bias":{"229":100}}` // Token 229 is a lead byte.
+	request := message{path: protocol.EndpointPaths[protocol.EndpointChatCompletions], body: []byte(body)}
+	expected, err := f.backend.client.fetchReply(t.Context(), request, time.Minute)
+	require.NoError(t, err)
+	require.Equal(t, http.StatusInternalServerError, expected.status)
+	result, _ := f.runChat(body)
+	require.False(t, result.Outcome.Billed, reason)
+}
+
+func TestPreemptibleUnaryChatWithToolsKeepsItsLogprobs(t *testing.T) {
+	t.Parallel()
+	const reason = "a token has no logprobs entry"
+	config, _ := startLlamaServer(t, "--jinja", "--chat-template", toolCallTemplate)
+	f := startFixture(t, config, 2, time.Second)
+	const body = llamaChat + `"max_tokens":3,"logprobs":true,` +
+		`"logit_bias":{"123":100,"63":50},"frequency_penalty":80,"repeat_last_n":1,` + // The output is "x<x".
+		`"tools":[{"type":"function","function":{"name":"f","parameters":{"type":"object"}}}]}`
+	const countPath = "choices.0.logprobs.content.#"
+	request := message{path: protocol.EndpointPaths[protocol.EndpointChatCompletions], body: []byte(body)}
+	expected, err := f.backend.client.fetchReply(t.Context(), request, time.Minute)
+	require.NoError(t, err)
+	require.EqualValues(t, 3, gjson.GetBytes(expected.body, countPath).Int(), "%s", expected.body)
+	result, _ := f.runChat(body)
+	require.True(t, result.Outcome.Billed)
+	require.EqualValues(t, 3, gjson.GetBytes(result.Body, countPath).Int(), reason)
+}
+
+// llama.cpp continues a closed unary request for as long as another one streams.
+func TestUnaryJobOfLlamaCppKeepsItsSlotAndIsNotPreempted(t *testing.T) {
+	t.Parallel()
+	config, _ := startLlamaServer(t)
+	f := startFixture(t, config, 2, 10*time.Millisecond)
+	require.Positive(t, f.backend.worker.UnaryTokenTime)
+	stream := f.submitRequest(protocol.EndpointChatCompletions, llamaChat+`"max_tokens":60000,"stream":true}`)
+	unary := f.submitRequest(protocol.EndpointChatCompletions, llamaChat+`"max_tokens":60000}`)
+	require.Eventually(t, func() bool { return countBusySlots(t, f) == 2 }, 10*time.Second, 20*time.Millisecond)
+	f.priority, f.preempts = protocol.PriorityConforming, true
+	conforming, _ := f.runChat(llamaChat + `"max_tokens":1}`)
+	require.True(t, conforming.Outcome.Billed)
+	preempted, _ := f.waitForResult(stream)
+	require.Equal(t, protocol.CodePreempted, preempted.Outcome.Cause)
+
+	f.submitRequest(protocol.EndpointChatCompletions, llamaChat+`"max_tokens":60000,"stream":true}`)
+	require.Eventually(t, func() bool { return countBusySlots(t, f) == 2 }, 10*time.Second, 20*time.Millisecond)
+	f.cancelRequest(unary)
+	require.Never(t, func() bool {
+		var usedSlots int
+		f.Update(func(protocol.Time, *core.Host) { usedSlots = f.backend.worker.GetUsedSlots() })
+		return usedSlots < countBusySlots(t, f)
+	}, 1500*time.Millisecond, 20*time.Millisecond)
 }

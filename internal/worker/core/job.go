@@ -98,6 +98,11 @@ func (j *Job) isDemoted(now protocol.Time) bool {
 	return now < j.demotedUntil || after != 0 && j.arrival.Add(after) <= now
 }
 
+// RunsToItsEnd reports whether the job is a unary generation that its worker cannot cancel.
+func (j *Job) RunsToItsEnd() bool {
+	return j.Worker.UnaryTokenTime != 0 && !j.Stream && j.Endpoint != protocol.EndpointEmbeddings
+}
+
 // Prefetch starts to load what Complete reads through the job.
 func (j *Job) Prefetch() {
 	prefetch.Value(j.Worker)

@@ -27,10 +27,14 @@ func (h *Host) HandleFirstToken(now protocol.Time, job *Job) {
 
 // getLentPromptTime returns how long the job's prompt delays others, or 0 if this file's rules do not apply to it.
 func (w *Worker) getLentPromptTime(job *Job) time.Duration {
-	if job.Assignment.Priority != protocol.PriorityBestEffort {
+	switch promptTime := w.PrefillTokenTime * time.Duration(cmp.Or(job.maxInputTokens, job.Size.GetPrefillTokens())); {
+	case job.Assignment.Priority != protocol.PriorityBestEffort, job.Stream && w.UnaryTokenTime != 0 && w.CancelDelay >= 0:
 		return 0
+	case job.RunsToItsEnd():
+		return promptTime * time.Duration(job.Size.GetSequences())
+	default:
+		return promptTime
 	}
-	return w.PrefillTokenTime * time.Duration(cmp.Or(job.maxInputTokens, job.Size.GetPrefillTokens()))
 }
 
 // getRemainingPromptTime returns the rest of the best-effort prompt that is being read, or 0.

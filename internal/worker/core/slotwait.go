@@ -52,13 +52,13 @@ func (w *Worker) expectsSlots(now protocol.Time, dispatch *protocol.Dispatch) bo
 		return true
 	}
 	limit := time.Duration(maxWaitFraction * float64(assignment.MaxWait))
-	countEndingJobs := func(list *jobList) {
+	countEndingJobs := func(list *jobList, isPreempted bool) {
 		for job := list.first; job != nil && missingCount > 0; job = job.next {
 			remaining := w.durations.predictRemaining(now, job)
 			if after := job.Assignment.DemoteAfter; after != 0 && assignment.Preempt {
 				remaining = min(remaining, job.arrival.Add(after).Sub(now)+w.CancelDelay)
 			}
-			if now < job.demotedUntil && assignment.Preempt {
+			if now < job.demotedUntil && assignment.Preempt || isPreempted && !job.RunsToItsEnd() {
 				remaining = 0
 			}
 			if remaining <= limit || assignment.Preempt && w.isOverOutputLimit(now, job) {
@@ -73,12 +73,12 @@ func (w *Worker) expectsSlots(now protocol.Time, dispatch *protocol.Dispatch) bo
 		if list.first != nil && list.first.Assignment.IsExclusive {
 			return false
 		}
-		if assignment.Preempt {
+		if assignment.Preempt && w.UnaryTokenTime == 0 {
 			missingCount -= list.slotCount
 		} else {
-			countEndingJobs(list)
+			countEndingJobs(list, assignment.Preempt)
 		}
 	}
-	countEndingJobs(&w.running[protocol.PriorityConforming])
+	countEndingJobs(&w.running[protocol.PriorityConforming], false)
 	return missingCount <= 0
 }

@@ -83,17 +83,22 @@ func (w *Worker) canStart(now protocol.Time, job *Job) bool {
 
 // SetCancelDelay replaces the worker's CancelDelay with a measurement. The next heartbeat reports it to the guards.
 func (h *Host) SetCancelDelay(worker *Worker, delay time.Duration) {
-	if delay != worker.CancelDelay {
-		worker.CancelDelay = delay
-		worker.hasNewCancelDelay = true
-		h.heartbeatDue = true
-	}
+	h.updateDeclaredTime(worker, &worker.CancelDelay, delay)
 }
 
 // SetPrefillTokenTime is SetCancelDelay for PrefillTokenTime.
 func (h *Host) SetPrefillTokenTime(worker *Worker, tokenTime time.Duration) {
-	if tokenTime != worker.PrefillTokenTime {
-		worker.PrefillTokenTime = tokenTime
+	h.updateDeclaredTime(worker, &worker.PrefillTokenTime, tokenTime)
+}
+
+// SetUnaryTokenTime is SetCancelDelay for UnaryTokenTime.
+func (h *Host) SetUnaryTokenTime(worker *Worker, tokenTime time.Duration) {
+	h.updateDeclaredTime(worker, &worker.UnaryTokenTime, tokenTime)
+}
+
+func (h *Host) updateDeclaredTime(worker *Worker, declared *time.Duration, measured time.Duration) {
+	if measured != *declared {
+		*declared = measured
 		worker.hasNewCancelDelay = true
 		h.heartbeatDue = true
 	}
@@ -254,12 +259,14 @@ func (w *Worker) countStoppingSlots() (slotCount int) {
 // A job over its OutputLimit ranks just above PriorityBestEffort, and a conforming job past its DemoteAfter
 // just below PriorityConforming. above is not PriorityBestEffort.
 func (w *Worker) findJobToPreempt(now protocol.Time, above protocol.Priority) *Job {
-	if job := w.running[protocol.PriorityBestEffort].last; job != nil {
-		return job
+	for job := w.running[protocol.PriorityBestEffort].last; job != nil; job = job.previous {
+		if !job.RunsToItsEnd() {
+			return job
+		}
 	}
 	for _, priority := range [...]protocol.Priority{protocol.PriorityBorrowed, protocol.PriorityConforming} {
 		for job := w.running[priority].last; job != nil; job = job.previous {
-			if w.isOverOutputLimit(now, job) {
+			if w.isOverOutputLimit(now, job) && !job.RunsToItsEnd() {
 				return job
 			}
 		}
@@ -268,12 +275,12 @@ func (w *Worker) findJobToPreempt(now protocol.Time, above protocol.Priority) *J
 		return nil
 	}
 	for job := w.running[protocol.PriorityBorrowed].last; job != nil; job = job.previous {
-		if now.Sub(job.start) >= job.Assignment.MinRunTime {
+		if now.Sub(job.start) >= job.Assignment.MinRunTime && !job.RunsToItsEnd() {
 			return job
 		}
 	}
 	for job := w.running[protocol.PriorityConforming].last; job != nil; job = job.previous {
-		if job.isDemoted(now) {
+		if job.isDemoted(now) && !job.RunsToItsEnd() {
 			return job
 		}
 	}

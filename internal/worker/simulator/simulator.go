@@ -158,7 +158,8 @@ func (d *device) Start(now protocol.Time, job *core.Job, body []byte) {
 func (d *device) Cancel(now protocol.Time, job *core.Job) {
 	e := job.Execution.(*execution)
 	e.cancelled = true
-	if d.worker.CancelDelay >= 0 {
+	job.IgnoresCancel = job.RunsToItsEnd()
+	if d.worker.CancelDelay >= 0 && !job.IgnoresCancel {
 		e.end = min(e.end, now.Add(d.worker.CancelDelay))
 	}
 	d.simulator.scheduleExecution(now, e)

@@ -83,6 +83,7 @@ type Exchange struct {
 	connection *connection // nil before the request and after the response
 	cancelDial context.CancelFunc
 	isClosed   bool
+	children   []*Exchange
 }
 
 // New returns a Client whose connections loop reads.
@@ -215,11 +216,27 @@ func (c *Client) dial(ctx context.Context) (*connection, error) {
 	return conn, nil
 }
 
+// NewChild returns an exchange that Close and CloseWrite of parent also apply to, even earlier ones.
+func (c *Client) NewChild(parent *Exchange) *Exchange {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	child := &Exchange{isClosed: parent.isClosed}
+	parent.children = append(parent.children, child)
+	return child
+}
+
 // Close writes lastBytes, which may be nil, and closes the exchange's connection, unless its response has ended.
 // It may precede Send. It neither blocks nor calls the handler.
 func (c *Client) Close(x *Exchange, lastBytes []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	x.closeLocked(lastBytes)
+	for _, child := range x.children {
+		child.closeLocked(lastBytes)
+	}
+}
+
+func (x *Exchange) closeLocked(lastBytes []byte) {
 	x.markClosedLocked()
 	if x.connection == nil {
 		return
@@ -235,6 +252,13 @@ func (c *Client) Close(x *Exchange, lastBytes []byte) {
 func (c *Client) CloseWrite(x *Exchange) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	x.closeWriteLocked()
+	for _, child := range x.children {
+		child.closeWriteLocked()
+	}
+}
+
+func (x *Exchange) closeWriteLocked() {
 	x.markClosedLocked()
 	if x.connection == nil {
 		return

@@ -1,0 +1,43 @@
+package dispatch
+
+// A worker with a protocol.Registration.UnaryTokenTime cancels every job except a unary generation. It counts as
+// non-preemptive, so it keeps a reserve from those. The other jobs pin nothing, and may borrow the reserve.
+
+// isUnaryGeneration is also true of the embeddings of a former leader, which only errs on the side of the floors.
+func (j *Job) isUnaryGeneration() bool { return !j.Features.Stream && j.MaxInputTokens == 0 }
+
+// ignoresCancel reports whether such a worker cannot stop the job in time. An exclusive one may be in its prompt.
+func (j *Job) ignoresCancel() bool { return j.isUnaryGeneration() || j.isExclusive }
+
+// canPreempt reports whether a preemption of job on w frees its slots in time for any contract.
+func (w *worker) canPreempt(job *Job) bool {
+	return !w.nonPreemptive || w.pinsOnlyUnary && !job.ignoresCancel()
+}
+
+// pinsSlotsOn reports whether neither preemption nor the job's end returns its slots on w in time.
+func (j *Job) pinsSlotsOn(w *worker) bool { return j.length != lengthShort && !w.canPreempt(j) }
+
+// mayPinSlots reports whether pinsSlotsOn is true of any non-preemptive worker of the job's pool.
+func (j *Job) mayPinSlots() bool { return j.length != lengthShort && !j.isPreemptibleEverywhere }
+
+// updatePreemption classifies the workers by what they can cancel.
+func (p *pool) updatePreemption() {
+	p.isAllNonPreemptive, p.hasNonPreemptive, p.pinsOnlyUnary = len(p.workers) > 0, false, true
+	p.unaryTokenTime = 0
+	for _, w := range p.workers {
+		w.pinsOnlyUnary = w.unaryTokenTime != 0 && !w.isCancelTooSlow()
+		w.nonPreemptive = w.pinsOnlyUnary && p.minDeadline > 0 || w.isCancelTooSlow()
+		p.hasNonPreemptive = p.hasNonPreemptive || w.nonPreemptive
+		p.isAllNonPreemptive = p.isAllNonPreemptive && w.nonPreemptive
+		p.pinsOnlyUnary = p.pinsOnlyUnary && (w.pinsOnlyUnary || !w.nonPreemptive)
+		p.unaryTokenTime = max(p.unaryTokenTime, w.unaryTokenTime.getSeconds())
+	}
+	p.pinsOnlyUnary = p.pinsOnlyUnary && p.hasNonPreemptive
+}
+
+// isShortByDeclaredTimes stands in for a cost model that is not trained yet. Otherwise a pool whose reserve has every
+// slot would refuse all best-effort unary requests until other requests had trained it.
+func (p *pool) isShortByDeclaredTimes(job *Job, maxTokensPerSlot uint32) bool {
+	seconds := p.prefillTokenTime*p.countPrefillTokens(job) + p.unaryTokenTime*(float64(maxTokensPerSlot)+1)
+	return p.pinsOnlyUnary && job.isUnaryGeneration() && maxTokensPerSlot != 0 && seconds <= p.shortSeconds
+}
