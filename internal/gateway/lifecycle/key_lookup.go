@@ -49,7 +49,7 @@ func (r *Request) newKeyQuery() protocol.Query {
 		Handle:         r.Attempt.Handle,
 		Kind:           protocol.QueryLookup,
 		Key:            r.getKey(),
-		EmbeddedWindow: requestid.ParseEmbeddedWindow(r.Attempt.RequestID),
+		EmbeddedWindow: requestid.GetIndexedWindow(&r.Attempt),
 		OwnerSequence:  r.Attempt.Redirect.Sequence,
 	}
 }

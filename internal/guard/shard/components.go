@@ -17,7 +17,7 @@ type stepState struct {
 }
 
 func (s *stepState) getTimeLeft(state *ledger.Ticket) time.Duration {
-	return s.catalog.Settings.RequestTimeout - max(s.now.Sub(state.Arrival), 0)
+	return s.catalog.Settings.RequestTimeout - s.catalog.Clocks.GetAge(state.Arrival, s.now)
 }
 
 // volatileState is what an election, or a fault of the scheduler, loses.

@@ -251,6 +251,7 @@ func (l *Leader) setCatalog(current *catalog.Catalog) {
 	l.step.catalog = current
 	l.step.now = l.ledger.Time
 	l.admitter.Retention = current.Settings.RequestIDRetention
+	l.admitter.EarliestTime, l.admitter.LatestTime = current.GetTimeBounds()
 	if previous == nil {
 		l.restorer.restoreTickets()
 	}

@@ -133,6 +133,8 @@ type Attempt struct {
 	Stream  bool
 	// GeneratedID marks a request ID that the gateway drew, which no client knows yet.
 	GeneratedID bool
+	// OpaqueID marks a request ID that carries no time, whatever its form, because its tenant has declared so.
+	OpaqueID bool
 	// Resent marks an attempt that an earlier session may have delivered.
 	Resent bool
 	// Redirect is that of the last Update about the attempt.
@@ -151,7 +153,7 @@ func (a *Attempt) Code(c *codec.Coder) {
 	a.Size.Code(c)
 	hasRedirect := !a.Redirect.IsZero()
 	hasInputs := a.MaxInputTokens != 0
-	codec.Flags(c, &a.Stream, &a.GeneratedID, &a.Resent, &hasRedirect, &hasInputs, &a.IsBatch)
+	codec.Flags(c, &a.Stream, &a.GeneratedID, &a.Resent, &hasRedirect, &hasInputs, &a.IsBatch, &a.OpaqueID)
 	if hasInputs {
 		codec.Uint(c, &a.MaxInputTokens)
 	} else if c.IsDecoding() {

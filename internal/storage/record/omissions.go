@@ -17,7 +17,7 @@ const (
 	omitID            omissions = 1 << iota // the previous one plus 1
 	omitHandle                              // the previous one, or the gateway's DecidedBelow, plus 1
 	omitCause                               // CodeNone
-	omitClass                               // BestEffort, and none of Conforming, Stream and OutsideShare
+	omitClass                               // BestEffort, and none of Conforming, OpaqueID, Stream and OutsideShare
 	impliesConforming                       // with omitClass: Assured and Conforming instead
 	omitOverride                            // OverrideNone
 	omitModel                               // the previous one
@@ -59,7 +59,7 @@ func (b *deltaBase) findOmissions(next Record) omissions {
 		return selectIf(next.ID == b.decision+1, omitID) |
 			selectIf(attempt.Handle == b.handle+1, omitHandle) |
 			selectIf(next.Cause == protocol.CodeNone, omitCause) |
-			selectIf(hasUsualClass && !attempt.Stream && !next.OutsideShare, omitClass) |
+			selectIf(hasUsualClass && !attempt.Stream && !next.OutsideShare && !attempt.OpaqueID, omitClass) |
 			selectIf(isConforming, impliesConforming) |
 			selectIf(next.Override == protocol.OverrideNone, omitOverride) |
 			selectIf(attempt.Model == b.model, omitModel) |

@@ -84,7 +84,7 @@ func (r *Decision) code(c *codec.Coder, base *deltaBase) {
 	}
 	if omitted&omitClass == 0 {
 		codec.Uint(c, &r.Class)
-		codec.Flags(c, &r.Conforming, &attempt.Stream, &r.OutsideShare)
+		codec.Flags(c, &r.Conforming, &attempt.Stream, &r.OutsideShare, &attempt.OpaqueID)
 	} else if c.IsDecoding() && omitted&impliesConforming != 0 {
 		r.Class, r.Conforming = protocol.Assured, true
 	}

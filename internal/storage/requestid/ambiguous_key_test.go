@@ -5,16 +5,20 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
-func TestOnlyAGeneratedULIDCarriesATime(t *testing.T) {
-	knownbug.ExpectFailure(t, "the key is misread", func(t *testing.T) {
-		for key, isULID := range map[string]bool{
-			"01QZK7WX3M9TVB2HGRD5NJ8YSP": false, // 26 random base-32 characters
-			"01arz3ndekTSV4RRFFQ69G5FAV": true,
-		} {
-			require.Equal(t, isULID, ParseEmbeddedWindow([]byte(key)) != 0, "the key is misread: %s", key)
-		}
-	})
+func TestKeyInTheFormOfAULIDCarriesATimeUnlessItIsOpaque(t *testing.T) {
+	for key, isIndexed := range map[string]bool{
+		"01QZK7WX3M9TVB2HGRD5NJ8YSP": true, // 26 random base-32 characters
+		"01arz3ndekTSV4RRFFQ69G5FAV": false,
+	} {
+		created, indexed := GetAttemptWindows(&protocol.Attempt{RequestID: []byte(key)})
+		require.NotZero(t, created, key)
+		require.Equal(t, isIndexed, indexed == created, key)
+
+		created, indexed = GetAttemptWindows(&protocol.Attempt{RequestID: []byte(key), OpaqueID: true})
+		require.Zero(t, created, key)
+		require.Zero(t, indexed, key)
+	}
 }

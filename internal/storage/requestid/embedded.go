@@ -22,18 +22,41 @@ const (
 )
 
 // ParseEmbeddedWindow returns the creation time of a UUIDv7 or ULID, or 0 for any other request ID.
-func ParseEmbeddedWindow(requestID []byte) protocol.Window {
+//
+// Lookups and routes skip the stores whose times are all earlier. A ULID in mixed case was stored without its time up
+// to shard entry format 6, so isIndexed is false for it.
+func ParseEmbeddedWindow(requestID []byte) (window protocol.Window, isIndexed bool) {
 	var milliseconds uint64
 	switch {
 	case len(requestID) == uuidTextBytes && requestID[14] == '7':
-		milliseconds = parseUUIDMilliseconds(requestID)
+		milliseconds, isIndexed = parseUUIDMilliseconds(requestID), true
 	case len(requestID) == ulid.EncodedSize:
 		milliseconds = parseULIDMilliseconds(requestID)
+		isIndexed = !containsInRange(requestID, 'A', 'Z') || !containsInRange(requestID, 'a', 'z')
 	}
-	if window := protocol.Window(milliseconds / 1000); window >= minEmbeddedWindow && window < maxEmbeddedWindow {
-		return window
+	if window = protocol.Window(milliseconds / 1000); window >= minEmbeddedWindow && window < maxEmbeddedWindow {
+		return window, isIndexed
 	}
-	return 0
+	return 0, false
+}
+
+// GetAttemptWindows returns the time by which an attempt's request ID expires, and the one by which it is looked up
+// and routed. Each is 0 if there is none.
+func GetAttemptWindows(attempt *protocol.Attempt) (created, indexed protocol.Window) {
+	if attempt.OpaqueID {
+		return 0, 0
+	}
+	created, isIndexed := ParseEmbeddedWindow(attempt.RequestID)
+	if !isIndexed {
+		return created, 0
+	}
+	return created, created
+}
+
+// GetIndexedWindow returns the second result of GetAttemptWindows.
+func GetIndexedWindow(attempt *protocol.Attempt) protocol.Window {
+	_, indexed := GetAttemptWindows(attempt)
+	return indexed
 }
 
 // parseUUIDMilliseconds returns the time in a UUID of version 7, or 0.
@@ -49,12 +72,10 @@ func parseUUIDMilliseconds(text []byte) uint64 {
 	return binary.BigEndian.Uint64(id[:]) >> 16
 }
 
-// parseULIDMilliseconds returns the time in a ULID, or 0. A generator writes a ULID in one letter case, and with some
-// letter beyond F: always from May 2022 to 2039, and otherwise in all but one of 8 million.
+// parseULIDMilliseconds returns the time in a ULID, or 0. A ULID has some letter beyond F: always from May 2022 to
+// 2039, and otherwise in all but one of 8 million.
 func parseULIDMilliseconds(text []byte) uint64 {
-	isHexadecimal := len(bytes.TrimLeft(text, "0123456789ABCDEFabcdef")) == 0
-	isMixedCase := containsInRange(text, 'A', 'Z') && containsInRange(text, 'a', 'z')
-	if isHexadecimal || isMixedCase {
+	if isHexadecimal := len(bytes.TrimLeft(text, "0123456789ABCDEFabcdef")) == 0; isHexadecimal {
 		return 0
 	}
 	id, err := ulid.ParseStrict(string(text))

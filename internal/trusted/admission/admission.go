@@ -31,6 +31,8 @@ type Admitter struct {
 	ledger *ledger.Ledger
 	// Retention is request_id_retention.
 	Retention time.Duration
+	// EarliestTime and LatestTime are the catalog's bounds of the present time, which differ after a clock step.
+	EarliestTime, LatestTime protocol.Time
 	// buckets is indexed by account. A new leader starts with full buckets, which can only
 	// mark more requests as conforming.
 	buckets []bucket
@@ -48,12 +50,12 @@ func (a *Admitter) Decide(attempt *protocol.Attempt, prior Prior) Result {
 		}
 		return Result{Duplicate: true}
 	}
-	embedded := requestid.ParseEmbeddedWindow(attempt.RequestID)
-	if embedded != 0 &&
-		(embedded <= a.GetPruneWatermark() || embedded > a.ledger.Time.Add(requestid.MaxLead).Window()) {
+	created, indexed := requestid.GetAttemptWindows(attempt)
+	if created != 0 && (created <= a.GetPruneWatermark() ||
+		created > max(a.ledger.Time, a.LatestTime).Add(requestid.MaxLead).Window()) {
 		return Result{Cause: protocol.CodeRequestIDExpired}
 	}
-	if route := a.ledger.FindAttemptRoute(attempt, embedded); !route.IsLocal {
+	if route := a.ledger.FindAttemptRoute(attempt, indexed); !route.IsLocal {
 		return Result{IsRedirected: true, NextOwner: route.Next}
 	}
 	result := Result{FloorStatus: a.ledger.GetFloorStatus(attempt)}
@@ -69,7 +71,7 @@ func (a *Admitter) Decide(attempt *protocol.Attempt, prior Prior) Result {
 
 // GetPruneWatermark returns the latest window that lies wholly outside the retention period.
 func (a *Admitter) GetPruneWatermark() protocol.Window {
-	return max(a.ledger.PruneThrough, a.ledger.Time.Add(-a.Retention).Window()-1)
+	return max(a.ledger.PruneThrough, min(a.ledger.Time, a.EarliestTime).Add(-a.Retention).Window()-1)
 }
 
 // takeToken applies the contract's token bucket, with rate floor_rps and depth burst.

@@ -32,7 +32,7 @@ func newFixture(t *testing.T) fixture {
 	f.apply(&record.Plans{Version: 1, CapacityRPS: []uint64{100}, Plans: catalog.Plans{{Contracts: []catalog.Contract{
 		{Tenant: 1, Model: 1, FloorRPS: 100, ReservedRPS: 100, Burst: 3}}}}})
 	f.Admitter = admission.New(f.state)
-	f.Retention = 24 * time.Hour
+	f.Retention, f.EarliestTime, f.LatestTime = 24*time.Hour, now, now
 	return f
 }
 
@@ -106,4 +106,19 @@ func TestTimestampedIDOutsideRetentionIsRefused(t *testing.T) {
 		-30 * time.Minute: protocol.CodeNone, -2 * time.Hour: protocol.CodeRequestIDExpired} {
 		require.Equal(t, expected, f.decide(ulid.MustNew(ulid.Timestamp(now.Add(-age).UTC()), nil).String(), 0, 0).Cause, age)
 	}
+}
+
+func TestULIDInMixedCaseExpiresOnlyUnderTheCurrentRules(t *testing.T) {
+	const key = "01arz3ndekTSV4RRFFQ69G5FAV" // of 2016
+	f := newFixture(t)
+	require.Equal(t, protocol.CodeRequestIDExpired, f.decide(key, 0, 0).Cause)
+	f.apply(&record.Evict{PruneThrough: f.GetPruneWatermark()})
+	admitInEntry := func(predatesVersion7 bool) error {
+		f.state.Begin(record.Header{Time: now, LeaseUntil: now, ArchiveGeneration: 1, PredatesVersion7: predatesVersion7})
+		f.apply(&record.Gateway{Incarnation: 1})
+		return f.state.Apply(&record.Decision{ID: f.state.LastDecision + 1, Class: protocol.Assured,
+			Attempt: protocol.Attempt{Tenant: 1, Model: 1, RequestID: []byte(key), Arrival: now}})
+	}
+	require.ErrorIs(t, admitInEntry(false), ledger.ErrRequestIDTaken)
+	require.NoError(t, admitInEntry(true))
 }

@@ -96,8 +96,11 @@ func (l *Ledger) applyDecision(decision *record.Decision) error {
 
 func (l *Ledger) applyNewRequest(decision *record.Decision) error {
 	attempt := &decision.Attempt
-	embedded := requestid.ParseEmbeddedWindow(attempt.RequestID)
-	if !l.FindAttemptRoute(attempt, embedded).IsLocal {
+	created, indexed := requestid.GetAttemptWindows(attempt)
+	if l.predatesVersion7 {
+		created = indexed
+	}
+	if !l.FindAttemptRoute(attempt, indexed).IsLocal {
 		return ErrNotOwner
 	}
 	status := l.GetFloorStatus(attempt)
@@ -106,12 +109,13 @@ func (l *Ledger) applyNewRequest(decision *record.Decision) error {
 	}
 	if decision.Cause == protocol.CodeNone {
 		key := protocol.NewRequestKey(attempt.Tenant, attempt.RequestID)
-		if l.isRequestIDTaken(key, embedded) {
+		if l.isRequestIDTaken(key, created) {
 			return ErrRequestIDTaken
 		}
 		if status.Contract == nil {
 			status.Account = l.EnsureAccount(attempt.Tenant, attempt.Model)
 		}
+		embedded := l.getStoredWindow(attempt, created)
 		l.recordEmbeddedWindow(status.Account, embedded)
 		l.InsertTicket(&Ticket{
 			ID: decision.ID, Key: key, BodyHash: attempt.BodyHash, Arrival: attempt.Arrival, EmbeddedWindow: embedded,

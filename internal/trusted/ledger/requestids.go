@@ -3,6 +3,7 @@ package ledger
 import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/record"
+	"github.com/floorguard/floorguard/internal/storage/requestid"
 )
 
 // A request ID moves from an open ticket to the closed tickets, and then with its generation to the archive on disk.
@@ -25,6 +26,17 @@ func (l *Ledger) isRequestIDTaken(key protocol.RequestKey, embedded protocol.Win
 	_, isOpen := l.FindTicketIndexByKey(key)
 	closed := l.FindClosedTicket(key)
 	return isOpen || closed != nil && closed.IsTaken() || embedded != 0 && embedded <= l.PruneThrough
+}
+
+// getStoredWindow returns the creation time to store with an admitted request ID. An opaque one keeps a time with which
+// it would be admitted anyway, so that a gateway that does not yet know of the tenant's option finds it.
+func (l *Ledger) getStoredWindow(attempt *protocol.Attempt, created protocol.Window) protocol.Window {
+	if attempt.OpaqueID {
+		if window, _ := requestid.ParseEmbeddedWindow(attempt.RequestID); window <= l.Time.Add(requestid.MaxLead).Window() {
+			return window
+		}
+	}
+	return created
 }
 
 func (l *Ledger) applyEvict(evict *record.Evict) {

@@ -1,0 +1,50 @@
+package shard_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/oklog/ulid/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/guard/shard"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
+)
+
+// runWithClocks is run with the control leader's record of the clocks. The wall clocks equal cluster time.
+func (f *fixture) runWithClocks(duration time.Duration) {
+	for range duration / shard.IdleTickInterval {
+		f.now = f.now.Add(shard.IdleTickInterval)
+		change := catalog.Change{Time: f.now, Elapsed: f.catalog.Elapsed + shard.IdleTickInterval}
+		f.catalog.RecordClocks(&change, f.now, shard.IdleTickInterval)
+		f.changeCatalog(change)
+		f.step(nil)
+	}
+}
+
+func TestRestartWithSteppedClocksAgesNoRequestIDOrTicket(t *testing.T) {
+	const step, retention = 48 * time.Hour, 80 * time.Second
+	f := newFixture(t, 1)
+	f.changeCatalog(catalog.Change{Settings: []catalog.Settings{
+		{RequestTimeout: retention / 2, QueueTimeout: time.Second, RequestIDRetention: retention}}})
+	closed := f.admit(1, "closed")
+	f.report(1, closed, protocol.ReportFinished)
+	f.admit(1, "open")
+
+	f.now = f.now.Add(step)
+	f.elect()
+	f.runWithClocks(retention / 4)
+	require.Less(t, f.committed.PruneThrough, closed.Window)
+	require.Equal(t, protocol.StateAssigned, f.query(2, protocol.QueryLookup, "open").State)
+	for _, clientTime := range []protocol.Time{f.now, f.now.Add(-step)} {
+		key := ulid.MustNew(ulid.Timestamp(clientTime.UTC()), nil).String()
+		require.NotZero(t, f.admit(2, key).Assignment.ID, "the ULID of %s is refused", clientTime.UTC())
+	}
+
+	f.runWithClocks(retention / 2)
+	require.Equal(t, protocol.CodeTimeout, f.query(3, protocol.QueryLookup, "open").Outcome.Cause)
+	require.Less(t, f.committed.PruneThrough, closed.Window)
+	f.runWithClocks(retention / 2)
+	require.GreaterOrEqual(t, f.committed.PruneThrough, closed.Window)
+}
