@@ -19,7 +19,7 @@ PACKAGE_PARALLELISM = $$(( ($(CORE_COUNT) + 3) / 4 ))
 # Each of PROCESS_PACKAGES gets at least ten cores, or the whole machine.
 PROCESS_PARALLELISM = $$(( $(CORE_COUNT) < 20 ? 1 : $(CORE_COUNT) / 10 ))
 
-.PHONY: build test test-timed test-experiments race fuzz lint release clean
+.PHONY: build test test-timed test-experiments race fuzz lint release release-files clean
 
 build:
 	go build -o bin/floorguard ./cmd/floorguard
@@ -63,12 +63,15 @@ release:
 		name=floorguard-$(VERSION)-$${platform%/*}-$${platform#*/}; \
 		CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} \
 			go build -buildvcs=true -trimpath -ldflags '-s -w' -o dist/$$name/floorguard ./cmd/floorguard; \
-		cp -R LICENSE README.md deploy docs scenarios dist/$$name; \
-		find dist/$$name -name '*.go' -delete; \
+		$(MAKE) release-files RELEASE_DIRECTORY=dist/$$name; \
 		tar -C dist -czf dist/$$name.tar.gz $$name; \
 		rm -r dist/$$name; \
 	done
 	cd dist && shasum -a 256 *.tar.gz > SHA256SUMS
+
+# The manual links to the API definitions, the journal and the sources, so an archive has every committed file.
+release-files:
+	git archive HEAD | tar -x -C $(RELEASE_DIRECTORY)
 
 clean:
 	rm -rf bin dist
