@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -61,4 +62,26 @@ func TestLostSegmentBlocksNoLaterBackupOrArchive(t *testing.T) {
 		_, err = runCommand(t, append([]string{"audit", "verify"}, source...)...)
 		require.ErrorContains(t, err, "are missing")
 	}
+}
+
+func TestClusterServesThePeriodsAfterALostControlSegment(t *testing.T) {
+	t.Parallel()
+	c, guards := startRestorableDev(t, 1)
+	key := c.file.APIKeys["acme"]
+	c.completeRequests(key, "before", 5)
+	var segment string
+	for step, found := 0, false; !found; step++ {
+		require.Less(t, step, 10000, "the control log has no snapshot after its second segment")
+		c.requireSuccess("apply", "-f", writeFile(t, fmt.Sprintf("tenants: [{name: other, weight: %d}]", step%2+1)))
+		segment, found = findSegmentBeforeSnapshots(t, filepath.Join(guards[0].DataDirectory, "control"))
+	}
+	c.stopGuards(guards)
+	require.NoError(t, os.Remove(segment))
+	c.startGuards(guards)
+	from := fmt.Sprint(c.waitUntilServing().Time.Unix())
+	c.completeRequests(key, "after", 3)
+	c.requireBilledCount(8)
+	c.requireFailure("of the control log are lost", "audit", "export")
+	require.Equal(t, 3, strings.Count(c.requireSuccess("audit", "export", "--from", from), `"type":"outcome"`))
+	require.Contains(t, c.requireSuccess("report", "--from", from), "acme")
 }

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/guard/control"
-	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
+	"github.com/floorguard/floorguard/internal/storage/replication"
 )
 
 // controlLeadership drives a control.Sequencer for one epoch.
@@ -57,6 +57,7 @@ func (l *controlLeadership) run() {
 		return
 	}
 	call := newEpochCall(group, node.peers.amendment)
+	var checkpoints catalog.CheckpointWriter
 	for l.ctx.Err() == nil {
 		before := node.GetCatalog()
 		medianWall := node.time.steer(before)
@@ -69,7 +70,7 @@ func (l *controlLeadership) run() {
 		change, err := l.sequencer.BeginStep(node.time.getMonotonic(), node.Now(), call.actor, call.command)
 		l.mutex.Unlock()
 
-		group.Propose(l.epoch, codec.Append(nil, change))
+		group.Propose(l.epoch, checkpoints.EncodeChange(before, change, group.GetSealedIndex(), replication.MaxEntryBytes))
 		var after *catalog.Catalog
 		select {
 		case after = <-l.applied:

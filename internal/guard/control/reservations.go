@@ -38,7 +38,8 @@ func ApplyEntry(current *catalog.Catalog, entry []byte) (Applied, error) {
 	}
 	applied := Applied{Change: entry}
 	applied.Catalog, applied.Violation = reservation.Apply(current, &change)
-	if applied.Violation != nil {
+	if applied.Violation != nil || change.Checkpoint.TotalBytes > 0 {
+		change.Checkpoint = catalog.CheckpointPart{} // Gateways need none.
 		applied.Change = codec.Append(nil, &change)
 	}
 	return applied, nil

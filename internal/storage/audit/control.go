@@ -18,6 +18,8 @@ import (
 type controlChange struct {
 	index uint64
 	*catalog.Change
+	// isCheckpoint is set if Change is the whole catalog after a gap.
+	isCheckpoint bool
 }
 
 // controlHistory is the control log without its lease renewals and Worker.Predecessors.
@@ -32,10 +34,7 @@ type controlHistory struct {
 	registrationTimes map[protocol.WorkerID]protocol.Time
 	// firstTime and lastTime are the lowest non-zero and the highest time of its entries.
 	firstTime, lastTime protocol.Time
-	// followingGap is the lost range after segments, or nil.
-	followingGap *wal.Gap
-	// snapshotIndex is that of the snapshot from which catalog continues, or 0. changes may lack entries up to it.
-	snapshotIndex uint64
+	gaps                []*controlGap
 }
 
 func newControlHistory() *controlHistory {
@@ -55,10 +54,6 @@ func (h *controlHistory) getLastIndex() uint64 {
 
 // extend applies the entries of segments that are not yet applied.
 func (h *controlHistory) extend(ctx context.Context, segments []Segment) error {
-	if len(segments) == 0 || segments[0].FirstIndex > h.snapshotIndex+1 {
-		return errors.New("the start of the control log is missing or partly lost: pass its --archive, or --data-dir")
-	}
-	h.followingGap = segments[len(segments)-1].FollowingGap
 	applied := h.getLastIndex()
 	unread := slices.DeleteFunc(slices.Clone(segments), func(segment Segment) bool { return segment.LastIndex <= applied })
 	readChanges := func(segment Segment) ([]controlChange, error) {
@@ -68,26 +63,25 @@ func (h *controlHistory) extend(ctx context.Context, segments []Segment) error {
 		}
 		return decodeChanges(entries, applied)
 	}
+	position, nextIndex := 0, applied+1
 	for changes, err := range mapOrdered(ctx, iterateSlice(unread), getParallelism(), readChanges) {
 		if err != nil {
 			return fmt.Errorf("control: %w", err)
 		}
+		if first := unread[position].FirstIndex; first > nextIndex {
+			h.beginGap(wal.Gap{FirstIndex: nextIndex, LastIndex: first - 1})
+		}
+		position, nextIndex = position+1, unread[position].LastIndex+1
 		for _, change := range changes {
-			h.firstTime, h.lastTime = cmp.Or(h.firstTime, change.Time), max(h.lastTime, change.Time)
-			h.changes = append(h.changes, change)
-			if change.index > h.snapshotIndex {
-				h.catalog = h.catalog.Apply(change.Change)
-			}
-			if change.PlansVersion != 0 {
-				h.planChanges = append(h.planChanges, change)
-			}
-			for _, worker := range change.Workers {
-				h.workerNames[worker.ID] = worker.Name
-				if _, found := h.registrationTimes[worker.ID]; !found {
-					h.registrationTimes[worker.ID] = change.Time
-				}
+			if gap := h.getOpenGap(); gap == nil {
+				h.addChange(change)
+			} else if err := h.addChangeInGap(gap, change); err != nil {
+				return fmt.Errorf("control: %w", err)
 			}
 		}
+	}
+	if len(segments) == 0 || len(h.changes) == 0 && len(h.gaps) > 0 {
+		return errors.New("the start of the control log is missing or lost: pass its --archive")
 	}
 	if len(h.changes) > 0 && h.changes[0].Time == 0 { // The first entry is equal on all replicas, so it has no time.
 		h.changes[0].Time = h.firstTime
@@ -98,7 +92,23 @@ func (h *controlHistory) extend(ctx context.Context, segments []Segment) error {
 	return nil
 }
 
-// decodeChanges returns the changes above index applied that modify an entity, and the last one.
+func (h *controlHistory) addChange(change controlChange) {
+	change.Checkpoint = catalog.CheckpointPart{}
+	h.firstTime, h.lastTime = cmp.Or(h.firstTime, change.Time), max(h.lastTime, change.Time)
+	h.changes, h.catalog = append(h.changes, change), h.catalog.Apply(change.Change)
+	if change.PlansVersion != 0 {
+		h.planChanges = append(h.planChanges, change)
+	}
+	for _, worker := range change.Workers {
+		h.workerNames[worker.ID] = worker.Name
+		if _, found := h.registrationTimes[worker.ID]; !found {
+			h.registrationTimes[worker.ID] = change.Time
+		}
+	}
+}
+
+// decodeChanges returns the changes above index applied that modify an entity or have a part of a checkpoint, and the
+// last one.
 func decodeChanges(entries []wal.Entry, applied uint64) ([]controlChange, error) {
 	var changes []controlChange
 	change := new(catalog.Change)
@@ -113,11 +123,11 @@ func decodeChanges(entries []wal.Entry, applied uint64) ([]controlChange, error)
 			change.Workers[index].Predecessors = nil // Only gateways need them, and each registration repeats the list.
 		}
 		if position == len(entries)-1 || change.PlansVersion != 0 || change.Restore.Epoch != 0 ||
-			change.GatewayRegistryStart != 0 ||
+			change.GatewayRegistryStart != 0 || change.Checkpoint.TotalBytes > 0 ||
 			len(change.Settings)+len(change.Members)+len(change.Shards)+len(change.Tenants)+
 				len(change.Models)+len(change.Keys)+len(change.Workers)+len(change.RemovedWorkers)+
 				len(change.Gateways) > 0 {
-			changes, change = append(changes, controlChange{entry.Index, change}), new(catalog.Change)
+			changes, change = append(changes, controlChange{index: entry.Index, Change: change}), new(catalog.Change)
 		}
 	}
 	return changes, nil

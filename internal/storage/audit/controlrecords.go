@@ -25,6 +25,10 @@ type rareRecord struct {
 func (h *controlHistory) listRecords() [][]rareRecord {
 	records, before := make([][]rareRecord, len(h.changes)), &catalog.Catalog{}
 	for index, change := range h.changes {
+		if change.isCheckpoint {
+			before = new(catalog.Catalog).Apply(change.Change)
+			continue
+		}
 		records[index] = slices.Concat(
 			describeEntities(before, change.Change),
 			describeContracts(before.Plans, change.Change),

@@ -42,7 +42,7 @@ func (d Directories) findGroup(group uint32) ([]string, error) {
 // ListSegments implements Source.
 func (d Directories) ListSegments(ctx context.Context, group uint32) ([]Segment, error) {
 	if group == protocol.ControlGroup {
-		// Every query needs the control log from its start. checkControlGap refuses one that needs a later entry.
+		// checkControlGaps refuses a query that needs a lost entry.
 		return d.listSegmentsWith(ctx, group, wal.OpenReaderWithLostGaps)
 	}
 	// checkNotPruned refuses a query that needs an earlier entry.
@@ -70,15 +70,12 @@ func (d Directories) listSegmentsWith(
 	if reader.Group != group {
 		return nil, fmt.Errorf("%s holds group %d, expected %d", paths[0], reader.Group, group)
 	}
-	if len(reader.Gaps) > 0 {
-		return splitAtGaps(reader)[0], nil
+	segments, endIndex := convertSegments(reader.Segments), reader.GetLastIndex()
+	for _, gap := range reader.Gaps {
+		endIndex = max(endIndex, gap.LastIndex)
 	}
-	segments := convertSegments(reader.Segments)
-	if len(segments) == 0 { // An empty segment records where the history would start.
-		segments = append(
-			segments,
-			newMemorySegment(EntryRange{FirstIndex: reader.Start.Index + 1, LastIndex: reader.Start.Index}),
-		)
+	if len(segments) == 0 || endIndex > reader.GetLastIndex() { // An empty segment records where the history continues.
+		segments = append(segments, newMemorySegment(EntryRange{FirstIndex: endIndex + 1, LastIndex: endIndex}))
 	}
 	segments[len(segments)-1].UncommittedCount = reader.UncommittedCount
 	if group == protocol.ControlGroup {
@@ -122,7 +119,8 @@ func (d Directories) appendControlTails(ctx context.Context, segments []Segment)
 		if tail.FirstIndex < segments[0].FirstIndex { // It precedes a gap.
 			continue
 		}
-		if segments, err = mergeSegments(ctx, segments, []Segment{newMemorySegment(tail)}); err != nil {
+		if segments, err = mergeSegments(ctx, protocol.ControlGroup, segments,
+			[]Segment{newMemorySegment(tail)}); err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}

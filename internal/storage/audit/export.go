@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
-	"errors"
 	"io"
 	"strconv"
 	"time"
@@ -40,12 +39,11 @@ func (l *Log) Export(ctx context.Context, query Query, output io.Writer) error {
 // It fails if a lost range of the control log may hide such a restore.
 func (l *Log) HasLostData(query Query) (bool, error) {
 	selected, err := l.resolveQuery(query)
-	after, cursorError := parseCursor(query.After)
-	if err := errors.Join(err, cursorError); err != nil {
+	if err != nil {
 		return false, err
 	}
 	for _, change := range l.control.changes {
-		if len(after.indexes) > 0 && change.index <= after.indexes[protocol.ControlGroup] {
+		if len(selected.after.indexes) > 0 && change.index <= selected.after.indexes[protocol.ControlGroup] {
 			selected.from = max(selected.from, change.Time)
 		}
 	}
@@ -56,7 +54,7 @@ func (l *Log) HasLostData(query Query) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	return false, l.checkHiddenRestore(shards)
+	return false, l.checkHiddenRestore(&selected, shards)
 }
 
 // lineWriter appends the records of one entry. It avoids reflection, which would

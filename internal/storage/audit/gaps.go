@@ -9,8 +9,8 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/wal"
 )
 
-// A Log has a shard's entries after its last gap, and the control group's before its first. A query that ends before
-// a lost range of a shard reads the segments before that range instead. No query reads across a gap.
+// A Log has a shard's entries after its last gap. A query that ends before a lost range of a shard reads the
+// segments before that range instead. No query reads across such a gap.
 
 // splitAtGaps returns, for each of reader.Gaps, the contiguous segments that precede it. No element is empty.
 func splitAtGaps(reader *wal.Reader) (runs [][]Segment) {
@@ -25,54 +25,6 @@ func splitAtGaps(reader *wal.Reader) (runs [][]Segment) {
 		runs, remaining = append(runs, run), remaining[count:]
 	}
 	return runs
-}
-
-// checkControlGap fails if the control log has a gap, unless a range that ends at end precedes it.
-func (l *Log) checkControlGap(end protocol.Time) error {
-	gap := l.control.followingGap
-	if gap == nil || l.control.lastTime > end+decisionDelay {
-		return nil
-	}
-	hint := ""
-	if l.control.lastTime > 0 {
-		hint = ", or a --to before " + formatTime(l.control.lastTime-decisionDelay)
-	}
-	return fmt.Errorf("%s of the control log are lost: pass an --archive that has them%s", gap, hint)
-}
-
-// checkHiddenRestore fails if the control history ends at a gap, unless it and shards were never restored. A
-// restore in or after the gap can have lost entries of any earlier time, because a shard's backup can be of any age.
-func (l *Log) checkHiddenRestore(shards []protocol.ShardID) error {
-	gap := l.control.followingGap
-	if gap == nil {
-		return nil
-	}
-	directories, _ := l.sources[0].(Directories)
-	mayBeRestored := func(shard protocol.ShardID) bool { return !directories.endsInFirstEpoch(shard.Group()) }
-	if len(l.sources) == 1 && directories.endsInFirstEpoch(protocol.ControlGroup) &&
-		!slices.ContainsFunc(shards, mayBeRestored) {
-		return nil
-	}
-	return fmt.Errorf("%s of the control log are lost, and may hide a restore that affects the range: "+
-		"pass an --archive that has them", gap)
-}
-
-// endsInFirstEpoch reports whether the last entry of group is known to be of cluster epoch 0, or the log is empty.
-func (d Directories) endsInFirstEpoch(group uint32) bool {
-	paths, err := d.findGroup(group)
-	if len(paths) == 0 {
-		return err == nil && len(d) > 0
-	}
-	reader, err := wal.OpenReaderAfterGaps(paths...)
-	if err != nil {
-		return false
-	}
-	for _, segment := range slices.Backward(reader.Segments) {
-		if entries, err := segment.Read(); err != nil || len(entries) > 0 {
-			return err == nil && protocol.GetTermEpoch(entries[len(entries)-1].Term) == 0
-		}
-	}
-	return reader.Start.Index == 0
 }
 
 // selectRunBeforeGap makes the scan read the segments of shard before a lost range, and reports whether a directory

@@ -2,7 +2,6 @@ package audit_test
 
 import (
 	"io"
-	"os"
 	"path/filepath"
 	"testing"
 
@@ -15,11 +14,10 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/record"
 	"github.com/floorguard/floorguard/internal/storage/wal/waltest"
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 // writeSegmentPerTicket returns a data directory with a ticket at each of the seconds 10, 20, ... 90. In both
-// groups, segment n has only second 10 * n.
+// groups, segment n has only second 10 * n. Like that of 0.3.1, the control log has no checkpoint.
 func writeSegmentPerTicket(t *testing.T) string {
 	history, data := audittest.NewHistory(1, 1, 1), t.TempDir()
 	shard := history.Shards[0]
@@ -128,89 +126,4 @@ func TestNewArchiveCopiesALostSegmentFromTheOldOne(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestSnapshotSuppliesTheBillsAfterALostControlSegment(t *testing.T) {
-	for _, hasRestore := range []bool{false, true} {
-		data, current := writeSegmentPerTicket(t), audittest.NewHistory(1, 0, 1).Catalog
-		lost := &catalog.Change{Time: getTime(5), Tenants: []catalog.Tenant{{ID: 1, Name: "created-in-gap"}}}
-		if hasRestore {
-			lost.Restore = catalog.Restore{Epoch: 1, ResumedAt: lost.Time, Loss: catalog.LossUnacknowledged}
-		}
-		later := &catalog.Change{Time: getTime(100), Tenants: []catalog.Tenant{{ID: 2, Name: "created-later"}}}
-		var segments [][][]byte
-		for _, change := range []*catalog.Change{current.Snapshot(), lost, {Time: getTime(60)}} {
-			segments = append(segments, [][]byte{codec.Append(nil, change)})
-		}
-		require.NoError(t, os.RemoveAll(filepath.Join(data, "control")))
-		waltest.WriteLogWithSnapshot(t, filepath.Join(data, "control"), 0, segments,
-			codec.Append(nil, current.Apply(lost).Snapshot()), [][]byte{codec.Append(nil, later)})
-		loseSegment(t, data, protocol.ControlGroup, 1)
-
-		log := openDirectories(t, data)
-		for from, expectedCount := range map[float64]int64{65: 2, 1: 8} {
-			usage, err := log.ComputeUsage(t.Context(), audit.Query{From: getTime(from).UTC(), To: getTime(81).UTC()})
-			if hasRestore && from < 60 {
-				require.ErrorContains(t, err, "of the control log are lost")
-				continue
-			}
-			require.NoError(t, err)
-			require.True(t, usage.Final)
-			require.Equal(t, []any{"created-in-gap", expectedCount, "created-later"},
-				[]any{usage.Tenants[0].Name, usage.Tenants[0].BilledRequests, usage.Tenants[1].Name})
-		}
-		_, err := log.ComputeReport(t.Context(), audit.Query{From: getTime(65).UTC()})
-		require.ErrorContains(t, err, "of the control log are lost")
-	}
-}
-
-// The queried range precedes the gap. A restore at second 60 is in the gap, and one at second 70 follows it.
-func TestLostControlSegmentHidesNoRestoreFromAnEarlierPeriod(t *testing.T) {
-	const epoch = protocol.ClusterEpoch(3)
-	for _, restoreSecond := range []float64{2, 60, 70} {
-		for _, hasSnapshot := range []bool{false, true} {
-			data, current := writeSegmentPerTicket(t), audittest.NewHistory(1, 1, 1).Catalog
-			segments := [][][]byte{{codec.Append(nil, current.Snapshot())}}
-			for _, second := range []float64{2, 50, 60, 70, 100} {
-				change := &catalog.Change{Time: getTime(second)}
-				if second == restoreSecond {
-					change.Restore = catalog.Restore{
-						Epoch: epoch, LostAfter: getTime(1), ResumedAt: change.Time, Loss: catalog.LossAcknowledged,
-					}
-				}
-				segments, current = append(segments, [][]byte{codec.Append(nil, change)}), current.Apply(change)
-			}
-			var snapshot []byte
-			if hasSnapshot {
-				snapshot = codec.Append(nil, current.Snapshot())
-			}
-			require.NoError(t, os.RemoveAll(filepath.Join(data, "control")))
-			waltest.WriteLogInTerm(t, filepath.Join(data, "control"), 0, epoch.GetBase(), segments, snapshot, nil)
-			loseSegment(t, data, protocol.ControlGroup, 3)
-
-			log, query := openDirectories(t, data), audit.Query{From: getTime(15).UTC(), To: getTime(35).UTC()}
-			usage, err := log.ComputeUsage(t.Context(), query)
-			if restoreSecond == 2 && hasSnapshot {
-				require.NoError(t, err)
-				require.True(t, usage.Final)
-				require.EqualValues(t, 2, usage.Tenants[0].BilledRequests)
-			} else {
-				require.ErrorContains(t, err, "may hide a restore", "second %v, snapshot %v", restoreSecond, hasSnapshot)
-			}
-			_, err = log.ComputeReport(t.Context(), query)
-			require.ErrorContains(t, err, "may hide a restore")
-			_, err = log.HasLostData(query)
-			require.ErrorContains(t, err, "may hide a restore")
-		}
-	}
-}
-
-// The directory has no snapshot, like an archive.
-func TestPeriodsAfterALostControlSegmentStayReadable(t *testing.T) {
-	knownbug.ExpectFailure(t, "of the control log are lost", func(t *testing.T) {
-		data := writeSegmentPerTicket(t)
-		loseSegment(t, data, protocol.ControlGroup, 5)
-		_, err := openDirectories(t, data).ComputeUsage(t.Context(), audit.Query{From: getTime(75).UTC()})
-		require.NoError(t, err)
-	})
 }

@@ -34,8 +34,8 @@ type Segment struct {
 
 // Source is a place that holds logs.
 type Source interface {
-	// ListSegments returns the contiguous segments of a group, in log order, or none
-	// if the source does not have the group.
+	// ListSegments returns the segments of a group in log order, or none if the source does not have the group.
+	// Those of a shard are contiguous.
 	ListSegments(ctx context.Context, group uint32) ([]Segment, error)
 	// Verify checks all that the source stores of a group, and returns one result for each copy.
 	Verify(ctx context.Context, group uint32) ([]Verification, error)
@@ -51,42 +51,35 @@ type Log struct {
 	sources []Source
 	control *controlHistory
 	shards  [][]Segment // by shard ID; nil for a shard that no source has
+	// needsOnlyLatestCatalog lets a query include a gap of the control log.
+	needsOnlyLatestCatalog bool
 }
 
 // Open lists the history that sources hold. Earlier sources are preferred, and
 // later ones continue them: list archives before a cluster.
 func Open(ctx context.Context, sources ...Source) (*Log, error) {
-	log := &Log{sources: sources, control: newControlHistory()}
-	listControl := func() ([]Segment, error) { return listSegments(ctx, sources, protocol.ControlGroup) }
-	if err := log.listGroups(ctx, listControl); err != nil {
-		return nil, err
-	}
-	return log, nil
-}
-
-// listGroups applies the control segments of listControl, and lists the segments of every shard.
-func (l *Log) listGroups(ctx context.Context, listControl func() ([]Segment, error)) error {
+	l := &Log{sources: sources, control: newControlHistory()}
 	// The control log is read again after the shards, so that it names all that they refer to.
 	for isCurrent := false; !isCurrent; {
-		segments, err := listControl()
+		segments, err := listSegments(ctx, sources, protocol.ControlGroup)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if err := l.control.extend(ctx, segments); err != nil {
-			return err
+			return nil, err
 		}
 		isCurrent = true
 		for _, shard := range l.control.catalog.Shards[len(l.shards):] {
 			segments := []Segment{}
 			if len(shard.Pending) == 0 {
 				if segments, err = listSegments(ctx, l.sources, shard.ID.Group()); err != nil {
-					return err
+					return nil, err
 				}
 			}
 			l.shards, isCurrent = append(l.shards, segments), false
 		}
 	}
-	return nil
+	return l, nil
 }
 
 // CountUncommitted returns the count of shard entries that were left out because the disks
@@ -123,6 +116,7 @@ type filter struct {
 	tenant    protocol.TenantID
 	model     protocol.ModelID
 	requestID string
+	after     cursor
 }
 
 func (q Query) getBounds() (from, to protocol.Time) {
@@ -142,7 +136,11 @@ func (l *Log) resolveQuery(query Query) (filter, error) {
 	if result.from > result.to {
 		return result, fmt.Errorf("--from %s is after --to %s", formatTime(result.from), formatTime(result.to))
 	}
-	if err := l.checkControlGap(result.to); err != nil {
+	var err error
+	if result.after, err = parseCursor(query.After); err != nil {
+		return result, err
+	}
+	if err := l.checkControlGaps(&result); err != nil {
 		return result, err
 	}
 	if query.Tenant != "" {

@@ -37,9 +37,8 @@ type stream struct {
 type scan struct {
 	log *Log
 	filter
-	// The entries read are those from start until end, and after the cursor.
+	// The entries read are those from start until end.
 	start, end protocol.Time
-	after      cursor
 	shards     []protocol.ShardID
 	// forExport includes the control group, and the details that only an export shows.
 	forExport bool
@@ -59,9 +58,6 @@ type scan struct {
 func (l *Log) newScan(ctx context.Context, query Query, lookback protocol.Time) (s *scan, err error) {
 	s = &scan{log: l, end: maxTime}
 	if s.filter, err = l.resolveQuery(query); err != nil {
-		return nil, err
-	}
-	if s.after, err = parseCursor(query.After); err != nil {
 		return nil, err
 	}
 	if err := s.after.checkEpoch(l.control); err != nil {
@@ -167,6 +163,9 @@ func findEarliest(streams []*stream) (earliest *stream) {
 func (s *scan) openControl() *stream {
 	history, position := s.log.control, -1
 	records, opened := history.listRecords(), &stream{lastIndex: history.getLastIndex()}
+	if gap := history.getOpenGap(); gap != nil {
+		opened.lastIndex = gap.FirstIndex - 1
+	}
 	opened.advance = func() error {
 		position++
 		if position == len(records) {

@@ -464,6 +464,12 @@ func (b *reportBuilder) markIncomplete() {
 func (h *controlHistory) listGatewayRegistrations() []protocol.GatewayRegistration {
 	latest := map[protocol.Incarnation]protocol.GatewayRegistration{}
 	for _, change := range h.changes {
+		if change.isCheckpoint { // A registration that it does not repeat has ended in the gap.
+			for incarnation, registration := range latest {
+				registration.Windows.Last = cmp.Or(registration.Windows.Last, change.Time.Window())
+				latest[incarnation] = registration
+			}
+		}
 		for _, registration := range change.Gateways {
 			latest[registration.Incarnation] = registration
 		}

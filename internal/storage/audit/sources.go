@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,7 +53,7 @@ func mergeSources(ctx context.Context, sources []Source, group uint32) (merged [
 		if err != nil {
 			return nil, err
 		}
-		if merged, err = mergeSegments(ctx, segments, merged); err != nil {
+		if merged, err = mergeSegments(ctx, group, segments, merged); err != nil {
 			return nil, err
 		}
 	}
@@ -108,14 +109,16 @@ func sliceSegment(segment Segment, firstIndex, lastIndex uint64) Segment {
 }
 
 // mergeSegments returns the union of two listings of one history, and prefers the segments of the first.
-func mergeSegments(ctx context.Context, preferred, other []Segment) ([]Segment, error) {
+func mergeSegments(ctx context.Context, group uint32, preferred, other []Segment) ([]Segment, error) {
 	if err := checkSameHistory(ctx, preferred, other); err != nil {
 		return nil, err
 	}
 	if len(preferred) == 1 && preferred[0].LastIndex < preferred[0].FirstIndex && len(other) > 0 {
 		return other, nil // An archive whose segments were all deleted need not adjoin the rest.
 	}
-	return appendSegments(preferred, other)
+	segments := slices.Concat(preferred, other)
+	slices.SortStableFunc(segments, func(a, b Segment) int { return cmp.Compare(a.FirstIndex, b.FirstIndex) })
+	return removeOverlaps(segments, group == protocol.ControlGroup)
 }
 
 var errComparisonFailed = errors.New("cannot compare the sources")
@@ -144,28 +147,26 @@ func checkSameHistory(ctx context.Context, a, b []Segment) error {
 	return nil
 }
 
-// appendSegments returns earlier, extended in both directions by later.
-func appendSegments(earlier, later []Segment) ([]Segment, error) {
-	if len(earlier) == 0 || len(later) == 0 {
-		return append(earlier, later...), nil
-	}
-	if later[0].FirstIndex < earlier[0].FirstIndex {
-		earlier, later = later, earlier
-	}
-	for _, segment := range later {
-		last := &earlier[len(earlier)-1]
+// removeOverlaps returns each entry of segments, which are sorted by FirstIndex, once.
+func removeOverlaps(segments []Segment, allowsGaps bool) (merged []Segment, err error) {
+	for _, segment := range segments {
+		if len(merged) == 0 {
+			merged = append(merged, segment)
+			continue
+		}
+		last := &merged[len(merged)-1]
 		switch {
 		case segment.LastIndex <= last.LastIndex:
 			last.MayContinue = last.MayContinue && (segment.MayContinue || segment.LastIndex < last.LastIndex)
 		case segment.FirstIndex == last.FirstIndex: // last was unsealed
 			*last = segment
-		case segment.FirstIndex == last.LastIndex+1:
-			earlier = append(earlier, segment)
 		case segment.FirstIndex <= last.LastIndex:
-			earlier = append(earlier, sliceSegment(segment, last.LastIndex+1, segment.LastIndex))
+			merged = append(merged, sliceSegment(segment, last.LastIndex+1, segment.LastIndex))
+		case segment.FirstIndex == last.LastIndex+1 || allowsGaps:
+			merged = append(merged, segment)
 		default:
 			return nil, fmt.Errorf("the history ends at index %d and continues at index %d", last.LastIndex, segment.FirstIndex)
 		}
 	}
-	return earlier, nil
+	return merged, nil
 }

@@ -95,7 +95,7 @@ func (s *scan) describePeriod(ctx context.Context, query Query, openCount int64)
 	// A ticket that was open at the backup gets a second outcome after the restore.
 	lostData := s.log.control.hasLossBetween(s.from-decisionLead, max(s.to+decisionDelay, s.lastOutcomeTime))
 	if !lostData {
-		if err := s.log.checkHiddenRestore(s.shards); err != nil {
+		if err := s.log.checkHiddenRestore(&s.filter, s.shards); err != nil {
 			return Period{}, err
 		}
 	}
@@ -181,11 +181,9 @@ func (s *scan) visitWindows(
 
 // ComputeUsage returns the bills of the selected tenants.
 func (l *Log) ComputeUsage(ctx context.Context, query Query) (*Usage, error) {
-	l, err := l.bridgeControlGap(ctx, query)
-	if err != nil {
-		return nil, err
-	}
-	s, err := l.newScan(ctx, query, decisionLead)
+	billing := *l
+	billing.needsOnlyLatestCatalog = true
+	s, err := billing.newScan(ctx, query, decisionLead)
 	if err != nil {
 		return nil, err
 	}

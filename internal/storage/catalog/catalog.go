@@ -84,6 +84,8 @@ type Change struct {
 	GatewayRegistryStart protocol.Time
 	// Clocks replaces the catalog's if it has a period.
 	Clocks Clocks
+	// Checkpoint does not alter the catalog.
+	Checkpoint CheckpointPart
 }
 
 // Code implements codec.Codable.
@@ -166,7 +168,9 @@ func (h *Change) Code(c *codec.Coder) {
 		codec.Slice(c, &h.Gateways)
 		codec.SliceFunc(c, &h.RemovedGateways, codec.Fixed64[protocol.Incarnation])
 		codec.Int(c, &h.GatewayRegistryStart)
+		h.Checkpoint.Code(c)
 	} else if c.IsDecoding() {
+		h.Checkpoint = CheckpointPart{}
 		h.ResultStores = nil
 		h.Gateways, h.RemovedGateways, h.GatewayRegistryStart = nil, nil, 0
 	}

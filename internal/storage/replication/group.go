@@ -284,6 +284,13 @@ func (g *Group) GetStatus() Status {
 	return status
 }
 
+// GetSealedIndex returns the index of the last committed entry that ends a segment.
+func (g *Group) GetSealedIndex() uint64 {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.node.GetStatus().SealedIndex
+}
+
 // Done is closed when the replica stops. Status.Err then gives the reason.
 func (g *Group) Done() <-chan struct{} { return g.ctx.Done() }
 

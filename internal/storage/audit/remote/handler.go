@@ -170,11 +170,7 @@ func (h *handler) refreshListing(ctx context.Context, group uint32, through uint
 		return nil, err
 	}
 	defer h.reads.Release(1)
-	directories := audit.Directories{h.DataDirectory}
-	segments, err := directories.ListSegments(ctx, group)
-	if len(segments) > 0 && segments[len(segments)-1].FollowingGap != nil { // The client's archive may have the range.
-		segments, err = directories.ListSegmentsAfterGaps(ctx, group)
-	}
+	segments, err := audit.Directories{h.DataDirectory}.ListSegments(ctx, group)
 	if err != nil {
 		return nil, err
 	}

@@ -2,7 +2,6 @@
 package waltest
 
 import (
-	"io"
 	"os"
 	"testing"
 
@@ -16,32 +15,11 @@ import (
 // other kinds, so the application entries' indexes start at 2 and skip one after each segment.
 func WriteLog(t testing.TB, directory string, group uint32, sealed [][][]byte, tail [][]byte) {
 	t.Helper()
-	WriteLogWithSnapshot(t, directory, group, sealed, nil, tail)
+	WriteLogInTerm(t, directory, group, 1, sealed, tail)
 }
 
-// WriteLogWithSnapshot is WriteLog with snapshot, unless it is nil, at the end of the sealed segments.
-func WriteLogWithSnapshot(
-	t testing.TB,
-	directory string,
-	group uint32,
-	sealed [][][]byte,
-	snapshot []byte,
-	tail [][]byte,
-) {
-	t.Helper()
-	WriteLogInTerm(t, directory, group, 1, sealed, snapshot, tail)
-}
-
-// WriteLogInTerm is WriteLogWithSnapshot with all entries in term.
-func WriteLogInTerm(
-	t testing.TB,
-	directory string,
-	group uint32,
-	term uint64,
-	sealed [][][]byte,
-	snapshot []byte,
-	tail [][]byte,
-) {
+// WriteLogInTerm is WriteLog with all entries in term.
+func WriteLogInTerm(t testing.TB, directory string, group uint32, term uint64, sealed [][][]byte, tail [][]byte) {
 	t.Helper()
 	options := wal.Options{Directory: directory, Group: group, Member: 1}
 	entries := []wal.Entry{{Index: 1, Term: term, Kind: wal.KindEmpty}}
@@ -61,14 +39,6 @@ func WriteLogInTerm(
 		checkpoint, err = store.Seal(t.Context(), checkpoint, entries[checkpoint.Index:])
 		require.NoError(t, err)
 	}
-	if snapshot != nil {
-		_, err = store.WriteSnapshot(t.Context(), wal.SnapshotInfo{Checkpoint: checkpoint, Term: term},
-			func(writer io.Writer) error {
-				_, err := writer.Write(snapshot)
-				return err
-			})
-		require.NoError(t, err)
-	}
 	appendEntries(wal.KindApplication, tail...)
 	// The last seal entry is the oldest that the hot files must hold. The second frame proves the
 	// first durable, as after a clean shutdown.
@@ -81,7 +51,7 @@ func WriteLogInTerm(
 // LoseSegment deletes the sealed segment at index from a directory of WriteLog, and records its range as lost.
 func LoseSegment(t testing.TB, path string, group uint32, index int) {
 	t.Helper()
-	reader, err := wal.OpenReader(path)
+	reader, err := wal.OpenReaderWithLostGaps(path)
 	require.NoError(t, err)
 	require.NoError(t, os.Remove(reader.Segments[index].Path))
 	store, _, err := wal.Open(t.Context(), wal.Options{Directory: path, Group: group, Member: 1})
