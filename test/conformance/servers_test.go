@@ -41,9 +41,9 @@ var serverStarters = map[string]func(*testing.T) server{
 	"sglang":    func(t *testing.T) server { return startMockServer(t, mockserver.SGLang) },
 }
 
-func writeModelFile(t *testing.T) string {
+func writeModelFile(t *testing.T, model []byte) string {
 	path := filepath.Join(t.TempDir(), "tiny.gguf")
-	require.NoError(t, os.WriteFile(path, tinymodel.BuildGGUF(), 0o600))
+	require.NoError(t, os.WriteFile(path, model, 0o600))
 	return path
 }
 
@@ -79,18 +79,25 @@ func startServerProcess(t *testing.T, command *exec.Cmd, address, readyPath stri
 }
 
 func startLlamaServer(t *testing.T) server {
+	return startLlamaServerWithModel(t, tinymodel.BuildGGUF())
+}
+
+func startLlamaServerWithModel(t *testing.T, model []byte, arguments ...string) server {
 	address := testsupport.FindFreeAddresses(t, 1)[0]
 	host, port, _ := net.SplitHostPort(address)
 	command := exec.Command(testenv.RequireProgram(t, "llama-server"),
-		"--model", writeModelFile(t), "--alias", serverModel, "--host", host, "--port", port, "--offline",
+		"--model", writeModelFile(t, model), "--alias", serverModel, "--host", host, "--port", port, "--offline",
 		"--parallel", fmt.Sprint(serverSlots), "--ctx-size", "131072", "--threads", "1", "--chat-template", "chatml")
+	command.Args = append(command.Args, arguments...)
 	started := startServerProcess(t, command, address, "/health")
 	started.hasBatches = true
 	started.hasContinuousUsage = true
 	return started
 }
 
-func startOllama(t *testing.T) server {
+func startOllama(t *testing.T) server { return startOllamaWithModel(t, tinymodel.BuildGGUF()) }
+
+func startOllamaWithModel(t *testing.T, model []byte) server {
 	executable := testenv.RequireProgram(t, "ollama")
 	address := testsupport.FindFreeAddresses(t, 1)[0]
 	home := t.TempDir()
@@ -102,7 +109,7 @@ func startOllama(t *testing.T) server {
 
 	definition := fmt.Sprintf(
 		"FROM %s\nTEMPLATE {{ .Prompt }}\nPARAMETER num_thread 1\nPARAMETER num_ctx 16384\n",
-		writeModelFile(t),
+		writeModelFile(t, model),
 	)
 	definitionFile := filepath.Join(home, "Modelfile")
 	require.NoError(t, os.WriteFile(definitionFile, []byte(definition), 0o600))

@@ -41,8 +41,15 @@ func (s *ggufSection) addEntry(values ...any) {
 
 // BuildGGUF returns a GGUF file with a two-layer llama model of random
 // weights. At temperature 0 it generates only letters, so it never stops by itself.
-func BuildGGUF() []byte {
+func BuildGGUF() []byte { return buildGGUF(nil) }
+
+// BuildFixedLogitGGUF returns a model of the same shape that ignores its input. getLogit takes a token's byte, or
+// -1 for the end of the text.
+func BuildFixedLogitGGUF(getLogit func(character int) float32) []byte { return buildGGUF(getLogit) }
+
+func buildGGUF(getLogit func(character int) float32) []byte {
 	const width, hiddenWidth, layerCount, alignment = 64, 128, 2, 32
+	const endToken = 2
 	tokens, tokenTypes := []any{"<unk>", "<s>", "</s>"}, []int32{2, 3, 3}
 	for value := range 256 {
 		tokens, tokenTypes = append(tokens, fmt.Sprintf("<0x%02X>", value)), append(tokenTypes, 6)
@@ -77,9 +84,14 @@ func BuildGGUF() []byte {
 		}
 		values := make([]float32, size)
 		for index := range values {
-			if strings.HasSuffix(name, "norm") {
+			switch token := index / width; {
+			case strings.HasSuffix(name, "norm"), getLogit != nil && name == "token_embd":
 				values[index] = 1
-			} else if name != "output" || index/width >= firstLetter {
+			case getLogit != nil:
+				if name == "output" && token >= endToken && token < firstLetter {
+					values[index] = getLogit(token-endToken-1) / width
+				}
+			case name != "output" || token >= firstLetter:
 				values[index] = float32(random.NormFloat64() * 0.1)
 			}
 		}

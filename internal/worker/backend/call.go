@@ -1,6 +1,9 @@
 package backend
 
 import (
+	"context"
+	"errors"
+	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -30,6 +33,9 @@ type call struct {
 	relay       relay
 	// batch, unless nil, replaces relay.
 	batch *embeddingBatch
+	// schemaContext, unless nil, ends when the job is cancelled.
+	schemaContext    context.Context
+	cancelSchemaWork context.CancelFunc
 
 	// The driver protects the fields below.
 
@@ -69,7 +75,10 @@ func (b *Backend) Start(now protocol.Time, job *core.Job, body []byte) {
 	job.Execution = c
 	b.calls[c] = struct{}{}
 	b.requests.Add(1)
-	if len(body) > maxInlineBytes {
+	if b.profile.Load().needsSchemaValidation() && (len(body) > maxInlineBytes || mayHaveSchema(body)) {
+		c.schemaContext, c.cancelSchemaWork = context.WithCancel(context.Background())
+	}
+	if len(body) > maxInlineBytes || c.schemaContext != nil {
 		bodyCopy := append(bufferpool.Grow(nil, len(body)), body...)
 		go func() {
 			b.sendCall(c, bodyCopy)
@@ -89,6 +98,10 @@ func (b *Backend) sendCall(c *call, body []byte) {
 		c.id = []byte(uuid.NewString())
 		b.recorder.RecordStart(executionlog.Start{Worker: b.worker.Name, Slots: b.worker.Slots, Execution: c.id,
 			User: c.request.user, Shard: c.job.Shard, Ticket: c.job.Ticket, Time: c.start})
+	}
+	if errors.Is(err, net.ErrClosed) {
+		go b.endCall(c, core.Completion{Failed: true})
+		return
 	}
 	if err != nil {
 		errorBody := b.normalizeError([]byte(err.Error()), http.StatusBadRequest)
@@ -123,7 +136,7 @@ func (b *Backend) CountTokens(_ protocol.Time, job *core.Job) (count uint32, isV
 func (c *call) copyForParsing() *call {
 	job := new(core.Job)
 	job.Shard, job.Ticket, job.Endpoint, job.Size = c.job.Shard, c.job.Ticket, c.job.Endpoint, c.job.Size
-	return &call{job: job, request: c.request}
+	return &call{job: job, request: c.request, schemaContext: c.schemaContext}
 }
 
 // beginParsing runs parse in a goroutine. A cancellation then ends the call at once, so no preempting job waits for it.

@@ -16,6 +16,9 @@ const bufferingSilence = 250 * time.Millisecond
 func (b *Backend) Cancel(now protocol.Time, job *core.Job) {
 	c := job.Execution.(*call)
 	c.isCancelled = true
+	if c.cancelSchemaWork != nil {
+		c.cancelSchemaWork()
+	}
 	request := c.getRequest()
 	mayFinishPrompt := b.getClosedPromptTokenTime() != 0 && c.contentEventCount == 0 && c.isRewritten.Load()
 	switch {

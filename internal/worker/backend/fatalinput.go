@@ -15,28 +15,6 @@ import (
 var errGrammarRefused = errors.New(`the field "grammar" can crash this model server: ` +
 	`use "response_format", or ask the operator to list it in the worker's --backend-extra-fields`)
 
-// checkFatalInputs refuses the inputs that are known to crash llama.cpp, or to make it loop without end.
-func (o *jsonObject) checkFatalInputs(p *profile, endpoint protocol.Endpoint) error {
-	if !p.usesLlamaCppServer() {
-		return nil
-	}
-	if err := o.checkLlamaCppInputs(p, endpoint); err != nil {
-		return err
-	}
-	o.rewritePatterns("response_format", true)
-	o.rewritePatterns("json_schema", true)
-	checker := schemaChecker{isLlamaCpp: true}
-	checker.checkNestedSchemas(gjson.Parse(o.getField("response_format")), 1)
-	checker.checkSchema(gjson.Parse(o.getField("json_schema")))
-	if o.hasConstrainedOutput() { // Otherwise the tools are only text in the prompt.
-		// Their patterns are not rewritten: that would change the prompt, and so its admitted size and its bill.
-		for _, tool := range gjson.Parse(o.getField("tools")).ForEach {
-			checker.checkNestedSchemas(tool, 1)
-		}
-	}
-	return checker.err
-}
-
 // getLastMember returns the member that llama.cpp reads if an object repeats its name. gjson.Get returns the first.
 func getLastMember(object gjson.Result, name string) (member gjson.Result) {
 	for key, value := range object.ForEach {
@@ -64,7 +42,11 @@ func (b *Backend) checkBOSToken(ctx context.Context) bool {
 	return err == nil && gjson.GetBytes(result.body, "tokens.0").Exists()
 }
 
-func (o *jsonObject) checkLlamaCppInputs(p *profile, endpoint protocol.Endpoint) error {
+// checkFatalInputs refuses the inputs other than schemas that are known to crash llama.cpp.
+func (o *jsonObject) checkFatalInputs(p *profile, endpoint protocol.Endpoint) error {
+	if !p.usesLlamaCppServer() {
+		return nil
+	}
 	promptField := "prompt"
 	if endpoint == protocol.EndpointEmbeddings {
 		promptField = "input"
@@ -137,18 +119,4 @@ func hasInfiniteBias(biases gjson.Result) bool {
 		}
 	}
 	return false
-}
-
-// checkNestedSchemas checks the schemas of a response_format or a tool, down to maxDepth objects below container.
-func (s *schemaChecker) checkNestedSchemas(container gjson.Result, maxDepth int) {
-	if !container.IsObject() {
-		return
-	}
-	for key, value := range container.ForEach {
-		if key.Str == "schema" || key.Str == "parameters" {
-			s.checkSchema(value)
-		} else if maxDepth > 0 {
-			s.checkNestedSchemas(value, maxDepth-1)
-		}
-	}
 }

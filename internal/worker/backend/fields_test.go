@@ -74,17 +74,15 @@ func TestLlamaServerSurvivesFatalInputs(t *testing.T) {
 	f := startFixture(t, config, 2, time.Second)
 	const cycle = `{"allOf":[{"$ref":"#/$defs/a"}],"$defs":{"a":{"allOf":[{"$ref":"#/$defs/a"}]}}}`
 	for _, fields := range []string{
-		formatPatternField("^*$"), formatPatternField("^(a*)*$"), formatPatternField("^a]$"),
-		formatPatternField("^(|a)+$"), formatPatternField("^a|{2}$"), formatSchemaField(cycle),
+		formatPatternField("^a|{2}$"), formatSchemaField(cycle),
 		formatSchemaField(`{"$ref":"https://example.invalid/schema"}`), `"json_schema":` + cycle,
 		`"tools":[{"type":"function","function":{"name":"f","parameters":` + cycle + `}}]`,
 		`"mirostat":3`, `"ignore_eos":true,"json_schema":{"const":1}`, `"logit_bias":[[2,false]],"json_schema":{"const":1}`,
 		formatSchemaField(`{"type":"integer","minimum":9,"maximum":1}`), formatPatternField("^a{5,1}$"),
 		formatSchemaField(`{"type":["integer",{}],"exclusiveMinimum":1,"exclusiveMaximum":2}`),
 		formatSchemaField(`{"type":"string","minLength":5,"maxLength":1}`),
-		formatSchemaField(`{"type":"string","minLength":5,"maxLength":4294967297}`), formatPatternField("^a{5,1x}$"),
-		formatPatternField("^[z-a]$"), formatPatternField(`^[\u007a-\x61]$`), formatPatternField(`^\x00$`),
-		formatPatternField(`^[^\x01-\UFFFFFFFF]$`), `"grammar":"root ::= \"\\x00\""`,
+		formatPatternField("^[z-a]$"), formatPatternField(`^[\u007a-\x61]$`),
+		`"grammar":"root ::= \"\\x00\""`,
 	} {
 		result, _ := f.runChat(llamaChat + `"max_tokens":4,` + fields + `}`)
 		require.NotContains(t, string(result.Body), "samplers", "the server has seen %s", fields)
@@ -132,8 +130,7 @@ func TestLlamaServerGetsHarmlessInputs(t *testing.T) {
 	}
 	for _, fields := range []string{
 		`"prompt":[]`, `"prompt":[[]],"n":2`, `"prompt":"a","mirostat":2.5`,
-		`"prompt":"a","json_schema":{"type":"string","pattern":"^\\p{L}+$"}`,
-		`"prompt":"a","json_schema":{"type":"string","pattern":"^(\\p{L}|*)$"}`,
+		`"prompt":"a","max_tokens":1,"json_schema":{"type":"string","pattern":"^(\\p{L}|*)$"}`,
 	} {
 		result, _ := f.waitForResult(f.submitRequest(protocol.EndpointCompletions, `{`+fields+`}`))
 		assert.EqualValues(t, 400, result.Outcome.BackendStatus, fields)
@@ -141,57 +138,9 @@ func TestLlamaServerGetsHarmlessInputs(t *testing.T) {
 }
 
 func TestOllamaGetsNoFatalSchemaInAnySpelling(t *testing.T) {
-	const body = `{"response_format":{"JSON_Schema":{"Schema":{"p\u0061ttern":"^*$"}},"JSON_Schema":{}}}`
+	const body = `{"response_format":{"Type":"json_schema","JSON_Schema":{"Schema":{"p\u0061ttern":"^a{5,1}$"}},"JSON_Schema":{}}}`
 	_, err := new(Backend).rewriteRequest(&profile{progress: progressOllama}, &call{job: new(core.Job)}, []byte(body))
-	require.ErrorContains(t, err, "repeats nothing")
-}
-
-// Each refused schema crashes Ollama 0.24, and it serves each of the others.
-func TestOllamaGetsNoSchemaWhoseGrammarItCannotParse(t *testing.T) {
-	checkField := func(field string) error {
-		_, err := new(
-			Backend,
-		).rewriteRequest(&profile{progress: progressOllama}, &call{job: new(core.Job)}, []byte("{"+field+"}"))
-		return err
-	}
-	for _, pattern := range []string{
-		`^\d{5}$`, `^\w+$`, `^[a-z\s]+$`, `^[a-z\-]+$`, `^[a-z\.]+$`, `^https?:\/\/.+$`, `^a\-$`, `^[\^]$`, `^(?:a|b)$`,
-		`^(?=a)a$`, `^\x4$`, `^a{2001}$`, `^a{2001,}$`, `^a{1,2001}$`,
-	} {
-		assert.Error(t, checkField(formatPatternField(pattern)), pattern)
-	}
-	for _, pattern := range []string{
-		`^[0-9]{5}$`, `^a\.b$`, `^a\\d$`, `^[\\\]\[\n\t\"]$`, `^\x41\u0041$`, `^[\x41]+$`, `^\U00000041$`, `^a\n+$`,
-		`^a{2000}$`, `^a{0,2000}$`, `^a{1999,}$`, `^(a{50}){50}$`, `^a+?$`, `^é+$`, `^\(?a$`, `^[(?]$`, `^\x41+$`,
-	} {
-		assert.NoError(t, checkField(formatPatternField(pattern)), pattern)
-	}
-	const long = `{"type":"string","maxLength":2001}`
-	for _, schema := range []string{
-		long, `{"type":["null","string"],"minLength":2001}`, `{"type":"string","format":"uri","maxLength":2083}`,
-		`{"items":{},"maxItems":2002}`, `{"items":{},"minItems":2002}`, `{"anyOf":[]}`, `{"oneOf":[]}`, `{"type":[]}`,
-		`{"properties":{"a]":{}},"additionalProperties":true}`, `{"properties":{"a":` + long + `}}`,
-		`{"additionalProperties":` + long + `}`, `{"prefixItems":[` + long + `]}`, `{"anyOf":[{},` + long + `]}`,
-		`{"items":{"$ref":"#/$defs/a"},"$defs":{"a":` + long + `}}`,
-		`{"allOf":[{"$ref":"#/$defs/a"}],"$defs":{"a":{"properties":{"b":` + long + `}}}}`,
-		`{"type":"string","allOf":[{"properties":{"a":` + long + `}}]}`,
-	} {
-		assert.Error(t, checkField(formatSchemaField(schema)), schema)
-	}
-	assert.NoError(t, checkField(`"response_format":{"type":"json_object","schema":`+long+`}`), "Ollama ignores it")
-	assert.Error(
-		t,
-		checkField(`"response_format":{"type":"text","Type":" JSON_schema","json_schema":{"schema":`+long+`}}`),
-	)
-	for _, schema := range []string{
-		`{"type":"string","maxLength":2000}`, `{"type":"string","maxLength":2147483647}`, `{"items":{},"maxItems":2001}`,
-		`{"type":"array","maxItems":5000}`, `{"type":"string","format":"date","maxLength":5000}`, `{"enum":[]}`,
-		`{"type":"string","pattern":"^a$","maxLength":5000}`, `{"enum":["1"],"pattern":"^\\d$"}`, `{"allOf":[]}`,
-		`{"properties":{"a]":{}}}`, `{"type":"object","$defs":{"unused":` + long + `}}`, `{"const":{"type":[]}}`,
-		`{"items":{"$ref":"#/$defs/a"},"$defs":{"a":{"items":{"$ref":"#/$defs/a"}}}}`,
-	} {
-		assert.NoError(t, checkField(formatSchemaField(schema)), schema)
-	}
+	require.ErrorContains(t, err, "the schema is invalid")
 }
 
 func TestShortSchemaGetsLittlePadding(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
@@ -61,18 +60,6 @@ func TestServerThatClosesAndContinuesKeepsItsSlot(t *testing.T) {
 		f.waitForResult(id)
 		f.submitRequest(protocol.EndpointChatCompletions, `{"stream":true}`)
 		require.Never(t, func() bool { return runningCount.Load() > 1 }, 30*time.Second, time.Millisecond, reason)
-	})
-}
-
-func TestAmbiguousRecursiveSchemaKeepsLlamaCppLive(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "when the machine needs over 6 s for a token", func(t *testing.T) {
-		config, _ := startLlamaServer(t)
-		f := startFixture(t, config, 2, time.Second)
-		// Each "[" multiplies the server's parses by the count of the alternatives.
-		const list = `{"items":{"$ref":"#/$defs/a"},"minItems":1}`
-		f.submitRequest(protocol.EndpointCompletions, `{"prompt":"a","max_tokens":9,"json_schema":`+
-			`{"$ref":"#/$defs/a","$defs":{"a":{"anyOf":[`+strings.Repeat(list+",", 23)+list+`]}}}}`)
-		f.requireHealthyFor(15 * time.Second)
 	})
 }
 
@@ -165,178 +152,6 @@ const toolCallTemplate = "" +
 	"}{{- '<|im_end|>\\n' }}\n{%- else %}{{- '<|im_start|>user\\n<tool_response>\\n' + message.content +" +
 	" '\\n</tool_response><|im_end|>\\n' }}{%- endif %}\n{%- endfor %}\n{%- if add_generation_prompt %}{" +
 	"{- '<|im_start|>assistant\\n' }}{%- endif %}"
-
-func TestLlamaCppGetsAPatternForWordsOfAMinimumLength(t *testing.T) {
-	const reason = "a pattern that the server can serve is refused"
-	var codes []string
-	for index := range 250 {
-		codes = append(codes, fmt.Sprintf("%c%c", 'A'+index/25, 'A'+index%25))
-	}
-	for name, pattern := range map[string]string{
-		"100 words":              `^([a-z]{2,30} ?){1,100}$`,
-		"50 words and 50 codes":  `^([a-z]{2,20} ?){1,50}(` + strings.Join(codes[:50], "|") + `)$`,
-		"50 words and 250 codes": `^([a-z]+ ?){1,50}(` + strings.Join(codes, "|") + `)$`,
-		"5 words and 250 codes":  `^([a-z]{1,30} *){1,5}(` + strings.Join(codes, "|") + `)$`,
-	} {
-		t.Run(name, func(t *testing.T) {
-			knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-				checker := schemaChecker{isLlamaCpp: true}
-				require.NoError(t, checker.checkPattern(rewritePattern(pattern)), reason)
-			})
-		})
-	}
-}
-
-func TestLlamaCppGetsAWordListWithEscapedPunctuation(t *testing.T) {
-	knownbug.ExpectFailure(t, errAmbiguousPattern.Error(), func(t *testing.T) {
-		for _, pattern := range []string{`^([a-z0-9\-]{1,63}\.?){1,127}$`, `^([a-z]{1,30}\/?){1,100}$`} {
-			checker := schemaChecker{isLlamaCpp: true}
-			assert.NoError(t, checker.checkPattern(rewritePattern(pattern)), pattern)
-		}
-	})
-}
-
-func TestLlamaCppGeneratesOneHundredWordsOfAShorthandClass(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, schemaMismatchReason, func(t *testing.T) {
-		config, _ := startLlamaServer(t)
-		checkWordListOutput(t, startFixture(t, config, 2, time.Second), `^A: (?:\w{1,30},?){0,100}[.]?$`)
-	})
-}
-
-func TestOllamaGetsAPatternWithNestedOptionalTerms(t *testing.T) {
-	knownbug.ExpectFailure(t, errAmbiguousPattern.Error(), func(t *testing.T) {
-		for _, pattern := range emptyPathPatterns {
-			assert.NoError(t, new(schemaChecker).checkPattern(rewritePattern(pattern)))
-		}
-	})
-}
-
-func TestOutputOfLlamaCppMatchesAPatternWithAnAssertion(t *testing.T) {
-	t.Parallel()
-	const reason = "the output violates its pattern"
-	for name, pattern := range map[string]string{"lookahead": `^(?=x)x?$`, "boundary": `^x\b$`} {
-		t.Run(name, func(t *testing.T) {
-			knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-				config, _ := startLlamaServer(t)
-				output := generateForPattern(startFixture(t, config, 2, time.Second), pattern, 100, 8)
-				require.Equal(t, "x", gjson.Parse(output).Str, reason)
-			})
-		})
-	}
-}
-
-func TestToolCallOfLlamaCppMatchesItsPattern(t *testing.T) {
-	t.Parallel()
-	const reason = "the argument violates its pattern"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		f := startToolCallFixture(t)
-		generateArgument := func(pattern string) string {
-			result, _ := f.runChat(formatToolChat(pattern))
-			arguments := gjson.GetBytes(result.Body, "choices.0.message.tool_calls.0.function.arguments")
-			require.True(t, arguments.Exists(), "%s", result.Body)
-			return gjson.Get(arguments.Str, "a").Str
-		}
-		require.Equal(t, "xyz", generateArgument(`^xyz[.]?$`))
-		require.Equal(t, "xyz", generateArgument(`^xyz\.?$`), reason)
-	})
-}
-
-func TestOutputOfLlamaCppObeysALengthOfTwoThousand(t *testing.T) {
-	t.Parallel()
-	const reason = "the output violates its length bound"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		config, _ := startLlamaServer(t)
-		f := startFixture(t, config, 2, time.Second)
-		output := generateForSchema(f, `{"type":"string","minLength":2000}`, `"a`, 4)
-		require.Equal(t, `"aaa`, output.Raw, reason)
-	})
-}
-
-func TestOutputOfLlamaCppEscapesALiteralOfItsPattern(t *testing.T) {
-	t.Parallel()
-	const reason = "the output is invalid JSON"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		config, _ := startLlamaServer(t)
-		output := generateForPattern(startFixture(t, config, 2, time.Second), `^a\nb$`, 100, 10)
-		require.True(t, gjson.Valid(output), reason)
-	})
-}
-
-const schemaMismatchReason = "the server's grammar differs from the schema"
-
-// schemaOutputCase has the keywords of a property, and a pattern for its value from generateForSchema.
-type schemaOutputCase struct{ keywords, preferredCharacters, expectedPattern string }
-
-func buildSchemaOutputTest(cases map[string]schemaOutputCase) func(*testing.T) {
-	return func(t *testing.T) {
-		config, _ := startLlamaServer(t)
-		f := startFixture(t, config, 2, time.Second)
-		for name, test := range cases {
-			schema := `{"properties":{"a":{` + test.keywords + `}},"required":["a"]}`
-			output := generateForSchema(f, schema, test.preferredCharacters, 300)
-			assert.Regexp(t, "^"+test.expectedPattern+"$", output.Get("a|@ugly").Raw, "%s: %s", name, schemaMismatchReason)
-		}
-	}
-}
-
-func TestOutputOfLlamaCppMatchesAPatternWithAShorthandClass(t *testing.T) {
-	t.Parallel()
-	t.Run("property", func(t *testing.T) {
-		knownbug.ExpectFailure(t, schemaMismatchReason, buildSchemaOutputTest(map[string]schemaOutputCase{
-			"digit":          {`"pattern":"^\\d$"`, `4`, `"4"`},
-			"punctuation":    {`"pattern":"^a\\-$"`, `a`, `"a-"`},
-			"any character":  {`"pattern":"^[\\s\\S]{2}$"`, `n\`, `"nn"`},
-			"newline":        {`"pattern":"^\\W\\s[\\d\\s]$"`, `n\`, `"(\\n){3}"`},
-			"backslash":      {`"pattern":"^\\S\\D[\\s\\S][\\W_]$"`, `\`, `"\\{8}"`},
-			"quotation mark": {`"pattern":"^[a-z: ]{1,72}: [\\s\\S]{1,1500}$"`, `"\ :`, `" {72}: \\""`},
-			"hyphen":         {`"pattern":"^[\\+-\\d]{2}$"`, `/4`, `"44"`},
-		}))
-	})
-	t.Run("string", func(t *testing.T) {
-		knownbug.ExpectFailure(t, schemaMismatchReason, func(t *testing.T) {
-			config, _ := startLlamaServer(t)
-			f := startFixture(t, config, 2, time.Second)
-			for _, pattern := range []string{
-				`^\d{3}\-\d{2}\/?$`, `^\w\s\S\D\W$`, `^[\w.\-]{3}@[\d-z]{2}$`, `^[\s\S]{3}$`, `^[^\s"\\]{3}$`,
-			} {
-				output := gjson.Parse(generateForPattern(f, pattern, 100, 40)).Str
-				assert.Regexp(t, pattern, output, "%s: %s", pattern, schemaMismatchReason)
-			}
-			for _, wordCount := range []int{2, 50} {
-				schema := fmt.Sprintf(`{"pattern":"^\\s(\\w{1,30}\\s*){1,%d}$"}`, wordCount)
-				assert.Equal(t, `"\n`, generateForSchema(f, schema, `n\`, 3).Raw, "%s: %s", schema, schemaMismatchReason)
-			}
-		})
-	})
-}
-
-func TestOutputOfLlamaCppObeysFlagsAndNestedAnchors(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, schemaMismatchReason, buildSchemaOutputTest(map[string]schemaOutputCase{
-		"flag":   {`"pattern":"^(?i)b$"`, `B`, `"B"`},
-		"anchor": {`"pattern":"^(^a$|^b$)$"`, `^b`, `"b"`},
-	}))
-}
-
-func TestOutputOfLlamaCppObeysTheOnlyBoundOfAnInteger(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, schemaMismatchReason, buildSchemaOutputTest(map[string]schemaOutputCase{
-		"minimum":           {`"type":"integer","minimum":1000`, `}01`, `1000`},
-		"maximum":           {`"type":"integer","maximum":-5`, `}01`, `-10`},
-		"digits":            {`"type":"integer","minimum":1000`, `7}`, `7{17,}`},
-		"exclusive minimum": {`"type":"integer","exclusiveMinimum":2004 `, `}02345`, `20000`},
-		"long maximum":      {`"type":"integer","maximum":-1000`, `}01`, `-1000`},
-	}))
-}
-
-func TestLargeUpperBoundKeepsTheSchemaOfLlamaCpp(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, schemaMismatchReason, buildSchemaOutputTest(map[string]schemaOutputCase{
-		"items":   {`"items":{"const":1},"maxItems":2000`, `]`, `\[\]`},
-		"pattern": {`"pattern":"^[a-z]{1,2000}$"`, `"a`, `"a"`},
-	}))
-}
 
 func TestConformingOutputFailsNoOtherRequestInAUnifiedCache(t *testing.T) {
 	t.Parallel()

@@ -19,6 +19,8 @@ type rewrittenRequest struct {
 	profile *profile
 	size    protocol.RequestSize
 	user    string
+	// validator is nil unless the output must be checked against a schema. Only the relay changes it.
+	validator *outputValidator
 	// choicesPerPrompt is the request's n.
 	choicesPerPrompt int64
 	// hasTools says that the server may buffer a stream's output, to parse a tool call.
@@ -52,10 +54,8 @@ func (b *Backend) rewriteRequest(p *profile, c *call, body []byte) (request rewr
 	if err := fields.checkFatalInputs(p, job.Endpoint); err != nil {
 		return request, err
 	}
-	if p.progress == progressOllama && job.Endpoint != protocol.EndpointCompletions {
-		if err := fields.checkOllamaFormat(); err != nil {
-			return request, err
-		}
+	if request.validator, err = fields.prepareSchemas(p, c); err != nil {
+		return request, err
 	}
 	fields.deleteFields("priority", "stream", "stream_options")
 	fields.separateCache(p, job.Tenant)

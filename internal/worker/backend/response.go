@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidwall/gjson"
+
 	"github.com/floorguard/floorguard/internal/base/bufferpool"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/worker/backend/httpclient"
@@ -109,6 +111,8 @@ func (r *relay) HandleEnd(err error) {
 			r.backend.beginParsing(c, func() { r.backend.endCall(c, r.buildCompletion(nil)) })
 			return
 		}
+	}
+	if byteCount > maxInlineBytes || r.request.validator != nil {
 		go func() { r.backend.endCall(r.call, r.buildCompletion(err)) }()
 	} else {
 		r.backend.endCall(r.call, r.buildCompletion(err))
@@ -171,6 +175,9 @@ func (r *relay) finishUnary() error {
 	if !r.counter.hasPromptCount && d.isOllamaToolCall() {
 		return errors.New("the server aborted the generation after a tool call: the response has no token counts")
 	}
+	if err := r.request.validator.validateChoices(r.call, d.choices); err != nil {
+		return err
+	}
 	received := r.body
 	switch model := r.backend.publicModelJSON; {
 	case model != "":
@@ -189,6 +196,9 @@ func (r *relay) finishStream() error {
 	}
 	if err := cmp.Or(r.scanner.scanEnd(), r.counter.checkFinished()); err != nil {
 		return cmp.Or(r.counter.checkRepetition(), err)
+	}
+	if err := r.request.validator.validateChoices(r.call, gjson.Result{}); err != nil {
+		return err
 	}
 	if len(r.usageEvent) > 0 && !r.request.hidesUsage {
 		r.emitEvent(r.usageEvent, false)
@@ -229,6 +239,7 @@ func (r *relay) handleEvent(data []byte) error {
 	if err != nil {
 		return err
 	}
+	r.request.validator.addChoices(d.choices)
 	if !summary.hasContent && r.isRepeatedRole(d) {
 		return nil
 	}

@@ -66,7 +66,10 @@ func (u *unaryParts) runNextPart(exchange *httpclient.Exchange) bool {
 	index := u.batch.firstIndex
 	u.mutex.Unlock()
 
-	handler := &blockingRelay{relay{backend: b, call: c, request: &part, counter: newTokenCounter(&part)}, make(chan error, 1)}
+	handler := &blockingRelay{
+		relay{backend: b, call: c, request: &part, counter: newTokenCounter(&part)},
+		make(chan error, 1),
+	}
 	b.client.sendMessage(exchange, &part.message, handler)
 	completion := handler.buildCompletion(<-handler.ended)
 	b.driver.Update(func(now protocol.Time, _ *core.Host) {
