@@ -17,7 +17,12 @@ type stepState struct {
 }
 
 func (s *stepState) getTimeLeft(state *ledger.Ticket) time.Duration {
-	return s.catalog.Settings.RequestTimeout - s.catalog.Clocks.GetAge(state.Arrival, s.now)
+	return s.catalog.Settings.RequestTimeout - s.getAge(state.Arrival)
+}
+
+// getAge returns the cluster time since start, without its recent steps.
+func (s *stepState) getAge(start protocol.Time) time.Duration {
+	return s.catalog.Clocks.GetAge(start, s.now)
 }
 
 // volatileState is what an election, or a fault of the scheduler, loses.

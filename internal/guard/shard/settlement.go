@@ -77,7 +77,7 @@ func (s *settler) handleReadFailure(watch *protocol.Watch) {
 func (s *settler) mayHaveExpired(unsettled *ledger.Unsettled) bool {
 	worker := s.step.catalog.GetWorker(unsettled.Worker)
 	return worker != nil && unsettled.FirstUnavailableAt == 0 &&
-		s.step.now.Sub(unsettled.CompletedAt) >= worker.ResultRetention-expiryMargin
+		s.step.getAge(unsettled.CompletedAt) >= worker.ResultRetention-expiryMargin
 }
 
 // describeClosed sets update to the state of a closed ticket. isRead says that a new request will read its result,
@@ -133,14 +133,14 @@ func (s *settler) reviewTicket(unsettled *ledger.Unsettled) (cause protocol.Code
 		return protocol.CodeNone, false
 	}
 	holder := s.findHolder(unsettled.Worker)
-	retention, age := max(holder.retention, protocol.DeliveryTimeout), s.step.now.Sub(unsettled.CompletedAt)
+	retention, age := max(holder.retention, protocol.DeliveryTimeout), s.step.getAge(unsettled.CompletedAt)
 	switch {
-	case unsettled.IsUnavailable && s.step.now.Sub(unsettled.FirstUnavailableAt) > retention:
+	case unsettled.IsUnavailable && s.step.getAge(unsettled.FirstUnavailableAt) > retention:
 		return protocol.CodeWorkerLost, false
 	case unsettled.IsUnavailable:
 		return protocol.CodeNone, false
 	case holder.isLost: // The retention does not run while no client could fetch the result.
-		return protocol.CodeNone, age > s.step.catalog.Settings.RequestIDRetention
+		return protocol.CodeNone, unsettled.CompletedAt.Window() < s.step.catalog.GetRetentionWatermark(s.step.now)
 	default:
 		return protocol.CodeNone, min(age, s.step.elapsed-holder.foundAt) > retention
 	}

@@ -61,7 +61,8 @@ func (s ResultStore) mayHaveWindow(window protocol.Window) bool {
 // GetOldestResultWindow returns the window before which every ticket's request ID has expired, so that no client can
 // ask for its result.
 func (c *Catalog) GetOldestResultWindow() protocol.Window {
-	return c.Time.Add(-c.Settings.RequestIDRetention).Add(-c.Settings.RequestTimeout).Window()
+	earliest, _ := c.GetTimeBounds()
+	return earliest.Add(-c.Settings.RequestIDRetention).Add(-c.Settings.RequestTimeout).Window()
 }
 
 // ReplaceResultStore makes change set result_store to value, unless that is empty.
