@@ -29,7 +29,6 @@ type sentBatch struct {
 // harness drives a Machine in virtual time. Its guards answer Pings, publish the
 // catalog and acknowledge batches; each test supplies the Updates and the workers' replies.
 type harness struct {
-	hasUnreadInput bool
 	*Machine
 	t      *testing.T
 	time   time.Duration
@@ -66,6 +65,7 @@ type harness struct {
 	acks            []protocol.Ack
 	ackMessageCount int
 	isClientFull    bool
+	hasUnreadInput  bool
 	// handleWorkerFrame, unless nil, takes the frames to workers instead of the fields above.
 	handleWorkerFrame func(protocol.Frame, codec.Codable)
 }
@@ -246,6 +246,8 @@ func (h *harness) takeItems() (all protocol.ShardRequest) {
 		all.Attempts = append(all.Attempts, batch.Attempts...)
 		all.Queries = append(all.Queries, batch.Queries...)
 		all.Counts = append(all.Counts, batch.Counts...)
+		all.Delivered = append(all.Delivered, batch.Delivered...)
+		all.Undelivered = append(all.Undelivered, batch.Undelivered...)
 	}
 	h.batches = nil
 	return all
