@@ -261,7 +261,7 @@ components:
           type: string
           description: >-
             invalid_request, request_id_expired, invalid_api_key, model_not_found, request_not_found, path_not_found,
-            cancelled, result_expired, request_too_large, request_id_conflict, overloaded, capacity_shortfall,
+            cancelled, result_expired, result_lost, request_too_large, request_id_conflict, overloaded, capacity_shortfall,
             guard_unavailable, worker_lost, worker_error, gateway_lost, preempted, timeout, result_unavailable,
             output_too_large, invalid_output, result_storage_full, or a model server's own.
     Status:
@@ -288,7 +288,7 @@ components:
         credited_requests: {type: integer, format: int64, description: Reversed bills. The other counts exclude them.}
         response: {type: object, description: Present for a completed unary request while the worker has it}
         backend_error: {type: object, description: "The model server's own error object, while the worker has it"}
-        response_error: {type: object, description: 'In place of a missing response: result_expired, or result_unavailable (ask again)'}
+        response_error: {type: object, description: 'In place of a missing response: result_expired, result_lost (credited), or result_unavailable (ask again)'}
     Model:
       type: object
       required: [id, object, created, owned_by]
