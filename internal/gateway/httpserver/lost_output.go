@@ -34,7 +34,7 @@ func (s *stream) ConfirmClient() bool {
 	if s.confirmedInputEnd == 0 {
 		s.confirmedInputEnd = s.conn.socket.markInput()
 	}
-	return !s.isClosed && s.conn.handledBytes >= s.confirmedInputEnd && s.conn.Conn.ConfirmClient()
+	return !s.isClosed && s.conn.handledBytes >= s.confirmedInputEnd && s.conn.ConfirmClient()
 }
 
 // MarkOutput marks the start of the output that follows.
