@@ -1,4 +1,4 @@
-# Repeated guard faults can expire healthy workers (open)
+# Repeated guard faults can expire healthy workers
 
 - **Found by:** a review (by a model) of `simulation.md`, bug 10, and then the simulation's `-stress`: 1 of 5,000 seeds. It was not shown on processes.
 - **Symptom:** In seed 2827, the only guard stops three times in 2 s, and is then cut off from the workers. It expires two of three healthy workers, and reports a shortfall.
@@ -9,3 +9,11 @@
 - **Test:** `TestRepeatedGuardFaultsExpireNoHealthyWorker` is expected to fail. The failing seeds change with the simulated traffic: a later run failed 2 of 9,000, and both were traced.
   In one, the only guard that the worker reached for most of its lease could not forward to the leader. In the other, all six guards restarted twice in 1 s, and the two that the worker then reached gave it no answer;
   its heartbeat reached the leader 4 ms after the expiry. In both, the leader had heard nothing for a whole lease, as from a dead worker.
+
+## Closed as a limit
+
+In every traced failure, no leader had heard the worker for a whole lease. The leaders' input then equals that for a dead worker, which must expire within 2 s across any number of elections, so no rule in the
+leader can separate them. Three changes were considered, and none was built: a lease clock that stops at each election breaks that bound; heartbeats to all guards multiply their traffic by the count of guards; and a probe
+from the leader shortens the search for a route, but fails under the same faults. The last two would lower the rate, not remove the case.
+`TestRepeatedGuardFaultsExpireOnlyAWorkerThatIsUnheardForALease` replaces the search through 10,000 seeds. Under seeded elections it requires that 0.8 s of silence never expires a worker, that 2 s always does, and that
+the next heartbeat restores it.

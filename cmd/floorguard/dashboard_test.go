@@ -90,6 +90,8 @@ func TestDashboardInChromium(t *testing.T) {
 		"LINK="+c.getDashboardLink(),
 		"MARKUP_NAME="+markupName,
 		"READ_ONLY_TOKEN="+c.createKey("token", "create", "--read-only").Secret,
+		fmt.Sprint("LEARNER_PID=", c.file.FindNode("learner-1").PID),
+		fmt.Sprint("GATEWAY_PID=", c.file.FindNode("gateway-1").PID),
 		fmt.Sprint(
 			"WORKER_PID=",
 			c.file.FindNode("worker-1").PID,

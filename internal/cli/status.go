@@ -210,7 +210,11 @@ func listContractCells(contract admin.ContractStatus) []any {
 	}
 	terms := []any{contract.Tenant + "/" + contract.Model, contract.FloorRPS, contract.ReservedRPS,
 		time.Duration(contract.DeadlineMS) * time.Millisecond}
-	return slices.Concat(terms, counts, []any{joinReason(contract.State, contract.Reason)})
+	reason := contract.Reason
+	if reason == "" && contract.Warning != "" {
+		reason = "idle after a missed deadline"
+	}
+	return slices.Concat(terms, counts, []any{joinReason(contract.State, reason)})
 }
 
 // printSection prints a table after an empty line, unless it has no rows.

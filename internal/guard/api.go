@@ -74,7 +74,17 @@ func (n *Node) GetShardStats(shard protocol.ShardID) (summary *stats.Summary) {
 	n.ReadShardStats(shard, func(counts *stats.Collector, state *ledger.Ledger) {
 		summary = counts.Summarize(state, gateways, now)
 	})
+	if summary != nil && n.hasLostAllLearners(shard) { // The log has the switch only after a request.
+		summary.LearnerFallback = true
+	}
 	return summary
+}
+
+// hasLostAllLearners reports whether this process leads the shard, and is connected to none of its learners.
+func (n *Node) hasLostAllLearners(shard protocol.ShardID) bool {
+	links := n.ListLearners(shard)
+	return n.IsLeading(shard) && len(links) > 0 &&
+		!slices.ContainsFunc(links, func(link learnerclient.LinkState) bool { return link.IsConnected })
 }
 
 // ReadShardStats calls read as shardhost.State.ReadStats does, if the shard is hosted here.
@@ -134,6 +144,9 @@ func mergeAssignedCounts(states []dispatch.WorkerState, committed map[protocol.W
 
 // GetFallbackReason returns why a shard that this process leads ignores the learner now, or "".
 func (n *Node) GetFallbackReason(shard protocol.ShardID) string {
+	if n.hasLostAllLearners(shard) {
+		return "no learner is connected"
+	}
 	if host := n.getShard(shard); host != nil {
 		if leadership := host.leadership.Load(); leadership != nil {
 			return leadership.GetLeader().GetFallbackReason()

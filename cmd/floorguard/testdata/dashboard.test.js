@@ -86,6 +86,21 @@ await test("a dead worker shows as a shortfall", async () => {
   await waitForText("#workers tr", /worker-1.*no heartbeats/);
 });
 
+await test("a dead learner and a silent gateway show as warnings", async () => {
+  assert.ok(await page.locator("#warnings").isHidden());
+  process.kill(Number(getVariable("LEARNER_PID")), "SIGKILL");
+  await waitForText("#warnings", /learner .* is down/);
+  await waitForText("#tiles", /Learner\s*Fallback\s*no learner is connected/);
+  const gatewayPid = Number(getVariable("GATEWAY_PID"));
+  process.kill(gatewayPid, "SIGSTOP");
+  try {
+    await waitForText("#warnings", /gateway-1; .*floorguard gateway retire/);
+    await waitForText("#tiles", /Floor missed\s*[\d,]+\?/);
+  } finally {
+    process.kill(gatewayPid, "SIGCONT");
+  }
+});
+
 await test("the page outlives a guard, and shows a lost majority as unknown load", async () => {
   process.kill(Number(getVariable("GUARD_1_PID")), "SIGKILL");
   await waitForText("#guards tr", /guard-1.*control down/);

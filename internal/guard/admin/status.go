@@ -97,10 +97,14 @@ func buildStatus(
 	status.Restore = newRestoreStatus(current.Restore)
 	status.ClusterProblems = append(listProblems(status), listDiskProblems(current, reports[protocol.ControlGroup])...)
 	status.Problems = append(slices.Clone(status.ClusterProblems), listContractProblems(status.Contracts)...)
-	status.Warnings = append(listLoadWarnings(current, status.Shards), listGroupWarnings(current, reports)...)
-	status.Warnings = append(status.Warnings, listUnmergedShardWarnings(current)...)
-	status.Warnings = slices.Concat(status.Warnings, listGatewayWarnings(silentGateways),
-		listLearnerWarnings(status.Learners), listContractWarnings(status.Contracts))
+	status.Warnings = append([]string{}, slices.Concat(
+		listLoadWarnings(current, status.Shards),
+		listGroupWarnings(current, reports),
+		listUnmergedShardWarnings(current),
+		listGatewayWarnings(silentGateways),
+		listLearnerWarnings(status.Learners),
+		listContractWarnings(status.Contracts),
+	)...)
 	if isSummary {
 		status.Gateways = []NodeHealth{}
 		status.Contracts = nil

@@ -197,11 +197,18 @@ func TestBurstWithGenerousMaxTokensKeepsItsAllowanceUnderANewLeader(t *testing.T
 }
 
 func TestNewLeaderLogsNoBurstAsOutsideTheShareForItsMaxTokens(t *testing.T) {
-	s := newTestScheduler(2)
-	for index := range 2 * testSlots {
-		job := newJob(assuredTenant, testEpoch)
-		job.Features.Size.MaxTokens = 2000
-		assert.False(t, s.Submit(testEpoch, job).OutsideShare, "request %d", index)
+	for _, isTrained := range []bool{false, true} {
+		for _, sequenceCount := range []uint32{1, 4} {
+			s := newTestScheduler(8)
+			if isTrained {
+				completeJobs(s)
+			}
+			for index := range 2 * testSlots {
+				job := newJob(assuredTenant, testEpoch)
+				job.Features.Size = protocol.RequestSize{MaxTokens: 2000 * sequenceCount, Sequences: sequenceCount}
+				assert.False(t, s.Submit(testEpoch, job).OutsideShare, "request %d of %d sequences", index, sequenceCount)
+			}
+		}
 	}
 }
 

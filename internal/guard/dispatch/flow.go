@@ -173,13 +173,6 @@ func (f *flow) isExpectedToHoldItsSlot(now protocol.Time, job *Job) bool {
 		f.hasStoppedCompleting() && getSecondsBetween(f.busySince, now) > usualSeconds
 }
 
-// isLongOnlyByMaxTokens reports whether a job of one sequence is lengthLong only because the pool has no estimate yet.
-func (f *flow) isLongOnlyByMaxTokens(now protocol.Time, job *Job) bool {
-	return job.bound == 0 && job.slotCount == 1 && job.Features.Size.MaxTokens > untrainedLongTokens &&
-		job.expected <= f.deadline && !f.isShareHeldByLongRunningJobs() && f.demotedCount == 0 &&
-		getSecondsBetween(f.progressAt, now) <= max(f.pool.longSeconds, f.deadline)
-}
-
 // exceedsDeadline reports whether a job is expected to need more than the deadline. Other tenants' jobs
 // shape the pool's cost model, so the flow's own mean, scaled to the job's size, must agree.
 func (f *flow) exceedsDeadline(job *Job) bool {
@@ -241,17 +234,14 @@ func (f *flow) recordSlotSeconds(seconds float64) {
 
 // isExcessItsOwn reports whether the tenant is the reason why a job is not within the share. Conforming jobs of
 // nominal size always fit it. They seem not to only if an outage or a slow commit has delayed them or their outcomes.
-// In doubt the answer is false, so that P7 covers the job.
+// The answer is logged, so it rests only on measured times, never on a prediction. In doubt it is false, so that P7
+// covers the job.
 func (f *flow) isExcessItsOwn(now protocol.Time, job *Job) bool {
 	p := f.pool
 	ownSlots := f.counts[protocol.PriorityConforming] + f.counts[protocol.PriorityBorrowed] - f.restoredCount
 	if float64(ownSlots+f.otherShardSlots+job.slotCount) <= f.share || getSecondsBetween(job.Arrival, now) > f.deadline/3 {
 		return false
 	}
-	maxTokens := job.getTokensPerSlot(job.Features.Size.MaxTokens)
-	isLongBySize := job.length == lengthLong && maxTokens > untrainedLongTokens && !f.isLongOnlyByMaxTokens(now, job)
 	completesNothing := getSecondsBetween(f.progressAt, p.lastCompletion) > p.longSeconds
-	// A stall of the workers raises every prediction for a moment, but by less than twice.
-	isLarge := job.bound > 0 && float64(job.slotCount)*job.expected > 2*p.nominal
-	return isLongBySize || completesNothing || isLarge || f.usualSlotSeconds > shareTolerance*p.nominal
+	return completesNothing || f.usualSlotSeconds > shareTolerance*p.nominal
 }

@@ -82,7 +82,7 @@ func checkSequencesAgainstTheSlotShare(t *testing.T, s *Scheduler) {
 		job := newJob(assuredTenant, testEpoch)
 		job.Features.Size = protocol.RequestSize{MaxTokens: 4 * 2 * untrainedLongTokens, Sequences: 4}
 		submitted := s.Submit(testEpoch, job)
-		assert.Equal(t, index >= 2, submitted.OutsideShare, "request %d", index)
+		assert.False(t, submitted.OutsideShare, "request %d: only a prediction makes it long", index)
 		assert.Equal(t, index >= 2, submitted.Placement.Priority == protocol.PriorityBorrowed, "request %d", index)
 	}
 }

@@ -38,7 +38,8 @@ type request struct {
 	class              protocol.Class
 	conforming, stream bool
 	outsideShare       bool
-	// borrowedTime is that of its first assignment of borrowed priority, or 0.
+	// borrowedTime is that of its first assignment of borrowed priority, or 0. A report reads it only from entries
+	// before version 7, because a prediction can cause that priority.
 	borrowedTime protocol.Time
 	// isLateStream is set once a gateway has said that the open stream had no first token by its deadline.
 	isLateStream bool
@@ -154,7 +155,7 @@ func (s *scan) appendEvents(events []event, decoder *record.Decoder, source *ent
 				s.setDecision(add(eventAdmit, r.ID), r, gateway)
 			}
 		case *record.Assign:
-			if s.forExport || s.onEntry != nil && r.Priority == protocol.PriorityBorrowed {
+			if s.forExport || s.onEntry != nil && r.Priority == protocol.PriorityBorrowed && source.header.PredatesVersion7 {
 				added := add(eventAssign, r.Ticket)
 				added.worker, added.priority = r.Worker, r.Priority
 				added.borrowedTime = source.header.Time

@@ -258,10 +258,21 @@ func TestReportSeparatesTicketsOutsideTheSlotShare(t *testing.T) {
 	shard.AppendEntry(getTime(30), newCompletion(4),
 		&record.Outcome{Ticket: 1, Outcome: protocol.Outcome{Cause: protocol.CodeCancelled}},
 		&record.Outcome{Ticket: 3, Outcome: protocol.Outcome{Cause: protocol.CodeTimeout, NeverStarted: true}})
-	require.Equal(t, audit.Counts{
+	expected := audit.Counts{
 		Offered: 4, Admitted: 4, Assured: 4, OnTime: 1, Late: 2, Failed: 1, Incomplete: true,
-		Conforming: 4, ConformingOnTime: 1, ConformingMissed: 3, OutsideShare: 2, OutsideShareMissed: 1,
-	}, computeTotals(t, history))
+		Conforming: 4, ConformingOnTime: 1, ConformingMissed: 3, OutsideShare: 1, OutsideShareMissed: 1,
+	}
+	require.Equal(t, expected, computeTotals(t, history), "only a prediction may have made ticket 2 borrowed")
+	setEntryVersions(shard, 6)
+	expected.OutsideShare++
+	require.Equal(t, expected, computeTotals(t, history))
+}
+
+// setEntryVersions requires entries whose records are encoded alike in both versions.
+func setEntryVersions(shard *audittest.Shard, version byte) {
+	for _, entry := range shard.Entries[1:] {
+		entry[0] = version
+	}
 }
 
 func TestReportKeepsATicketThatWaitedPastItsDeadlineWithinTheSlotShare(t *testing.T) {
@@ -270,6 +281,7 @@ func TestReportKeepsATicketThatWaitedPastItsDeadlineWithinTheSlotShare(t *testin
 	shard.AppendEntry(arrival, gatewayRecord, newDecision(1, 1, protocol.Assured, "a", arrival))
 	shard.AppendEntry(getTime(4), &record.Assign{Ticket: 1, Assignment: 1, Worker: 1, Priority: protocol.PriorityBorrowed})
 	shard.AppendEntry(getTime(5), newCompletion(1))
+	setEntryVersions(shard, 6)
 	totals := computeTotals(t, history)
 	require.Equal(t, []uint64{1, 0}, []uint64{totals.ConformingMissed, totals.OutsideShareMissed})
 }

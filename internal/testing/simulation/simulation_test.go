@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
 	"github.com/floorguard/floorguard/internal/testing/simulation"
 )
 
@@ -116,18 +115,6 @@ func TestShardThatNeedsAControlSnapshotThroughARelayMissesNoFloor(t *testing.T) 
 			t.Errorf("seed %d: %v", seed, violation)
 		}
 	}
-}
-
-func TestRepeatedGuardFaultsExpireNoHealthyWorker(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "in about 1 of 5,000 seeds", func(t *testing.T) {
-		const failingSeed = 2827 // Any change of the simulated traffic can make other seeds fail instead.
-		for offset := range uint64(10_000) {
-			seed := failingSeed + offset
-			if violation := simulation.Run(simulation.DrawStressScenario(seed)).Violation; violation != nil {
-				t.Fatalf("seed %d: %v", seed, violation)
-			}
-		}
-	})
 }
 
 func addResult(total, added *simulation.Result) {

@@ -7,10 +7,11 @@
 /** @typedef {Counts & {mean_latency_ms?: number, max_latency_ms?: number, incomplete: boolean}} MinuteCounts */
 /**
  * @typedef {{tenant: string, model: string, shard: number, floor_rps: number, reserved_rps: number, deadline_ms: number,
- *   state: string, reason?: string, problem?: string, last_window: Counts | null, last_minute: MinuteCounts | null}} Contract
+ *   state: string, reason?: string, problem?: string, warning?: string, last_window: Counts | null,
+ *   last_minute: MinuteCounts | null}} Contract
  */
 /**
- * @typedef {{stale: boolean, time: string, reported_by: string, problems: string[], control: Group,
+ * @typedef {{stale: boolean, time: string, reported_by: string, problems: string[], warnings: string[], control: Group,
  *   shards: (Group & {id: number})[], members: {name: string}[], models: Model[], learner: {mode: string, reason?: string},
  *   workers: NodeHealth[], gateways: NodeHealth[], learners: NodeHealth[], contracts: Contract[], tenants: string[]}} Status
  */

@@ -34,10 +34,21 @@ function listSeries(samples, lines) {
 /** @param {Status} status @param {string} label @param {"floor_missed" | "deadline_missed"} field @param {string} alarmColor */
 function describeMisses(status, label, field, alarmColor) {
   const minutes = status.contracts.map((contract) => contract.last_minute);
-  const count = sumValues(minutes.map((minute) => minute?.[field] ?? 0));
+  const isUnknown = minutes.length > 0 && minutes.every((minute) => !minute);
+  const count = isUnknown ? Number.NaN : sumValues(minutes.map((minute) => minute?.[field] ?? 0));
   const isIncomplete = status.stale || minutes.some((minute) => !minute || minute.incomplete);
   const notes = ["requests in the last 60 s", ...(isIncomplete ? ["some counts are missing"] : [])];
   return [label, formatCount(count, isIncomplete), count ? alarmColor : isIncomplete ? "" : "green", notes.join("; ")];
+}
+
+/** @param {Status} status @param {number} proposalRate */
+function describeLearner({ stale, learner, learners }, proposalRate) {
+  if (stale) return ["Learner", "?", "", "unknown without a majority"];
+  if (learner.mode !== "active") return ["Learner", "Fallback", "amber", learner.reason];
+  const downCount = learners.filter(({ state }) => state === "down").length;
+  return downCount
+    ? ["Learner", "Active", "amber", `${downCount} of ${learners.length} down`]
+    : ["Learner", "Active", "green", `${formatNumber(proposalRate)} proposals/s`];
 }
 
 /** @param {Status} status @param {History} history */
@@ -46,7 +57,6 @@ export function renderTiles(status, history) {
   const shortfall = sumValues(status.models.map((model) => model.shortfall_rps));
   const headroom = sumValues(status.models.map((model) => model.headroom_rps));
   const isThin = status.models.some((model) => model.headroom_rps < 0.25 * model.floor_sum_rps);
-  const isActive = status.learner.mode === "active";
   const tiles = [
     [
       "Admitted",
@@ -57,20 +67,15 @@ export function renderTiles(status, history) {
     describeMisses(status, "Floor missed", "floor_missed", "red"),
     describeMisses(status, "Late", "deadline_missed", "amber"),
     shortfall
-      ? ["Shortfall", `${formatNumber(shortfall)}/s`, "red", "floors beyond live capacity"]
+      ? ["Shortfall", `${formatCount(shortfall, status.stale)}/s`, "red", "floors beyond live capacity"]
       : [
           "Headroom",
-          `${formatNumber(headroom)}/s`,
+          `${formatCount(headroom, status.stale)}/s`,
           isThin ? "amber" : "",
-          isThin ? "under 25% of a model's floors" : "no shortfall",
+          status.stale ? "last known" : isThin ? "under 25% of a model's floors" : "no shortfall",
         ],
     ["Latency p99", `${formatNumber(history.minuteP99)} ms`, "", "completed in the last 60 s"],
-    [
-      "Learner",
-      isActive ? "Active" : "Fallback",
-      isActive ? "green" : "amber",
-      status.learner.reason ?? `${formatNumber(getLatest("totals/proposed"))} proposals/s`,
-    ],
+    describeLearner(status, getLatest("totals/proposed")),
   ];
   getElement("tiles").replaceChildren(
     ...tiles.map(([label = "", value = "", color, note = ""]) =>

@@ -36,6 +36,7 @@ const ORDERS = {
     orderByCount("floor_missed")(a, b) ||
     orderByCount("deadline_missed")(a, b) ||
     Number(b.state === "shortfall") - Number(a.state === "shortfall") ||
+    Number(Boolean(b.warning)) - Number(Boolean(a.warning)) ||
     b.floor_rps - a.floor_rps,
   offered: orderByCount("offered"),
   name: (a, b) => nameCollator.compare(a.tenant, b.tenant),
@@ -55,6 +56,13 @@ function listTrafficSeries(getPoints, seconds) {
   ];
 }
 
+/** @param {Contract} contract */
+function createStateBadge({ state, reason, problem, warning }) {
+  if (problem) return createBadge(state === "shortfall" ? state : "degraded", "red", problem);
+  if (warning && state === "reserved") return createBadge("idle after a miss", "amber", warning);
+  return createBadge(state, { reserved: "green", shortfall: "red" }[state] ?? "gray", reason);
+}
+
 /** @param {Contract} contract @param {History} history */
 function listCells(contract, history) {
   const { last_window: window, last_minute: minute } = contract;
@@ -68,9 +76,7 @@ function listCells(contract, history) {
       contract.tenant,
     ),
     createHtml("span", { class: "name", title: contract.model }, contract.model),
-    contract.problem
-      ? createBadge(contract.state === "shortfall" ? "shortfall" : "degraded", "red", contract.problem)
-      : createBadge(contract.state, { reserved: "green", shortfall: "red" }[contract.state] ?? "gray", contract.reason),
+    createStateBadge(contract),
     createSparkline(
       series.filter(({ label }) => label !== "Assured"),
       history.lastWindow - SPARKLINE_SECONDS + 1,

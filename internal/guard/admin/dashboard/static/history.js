@@ -97,7 +97,7 @@ export class History {
     for (const samples of [this.capacity, this.traffic]) samples.splice(0, samples.length - HISTORY_SECONDS);
     this.#shards = activity?.shards ?? [];
     this.#tenants = tenants;
-    this.lastWindow = activity?.last_window ?? this.lastWindow;
+    this.lastWindow = activity?.last_window ?? (this.lastWindow || Math.floor(time));
     const bounds = this.#shards.length === status.shards.length ? (activity?.latency_bounds_ms ?? []) : [];
     const counts = bounds.map((_, index) => sumValues(this.#shards.map((shard) => shard.minute_latency[index] ?? 0)));
     this.minuteP99 = computeQuantile(counts, bounds, 0.99);

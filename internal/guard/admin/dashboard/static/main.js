@@ -16,10 +16,12 @@ const contractView = new ContractView(series);
 /** @type {Status | undefined} */
 let status;
 
-/** @param {string} health @param {string} color @param {string[]} problems */
-function renderHealth(health, color, problems) {
+/** @param {string} health @param {string} color @param {string[]} problems @param {string[]} warnings */
+function renderHealth(health, color, problems, warnings = []) {
   getElement("health").replaceChildren(createBadge(health, color));
-  getElement("problems").replaceChildren(...problems.map((problem) => createHtml("li", {}, problem)));
+  for (const [id, messages] of Object.entries({ problems, warnings })) {
+    getElement(id).replaceChildren(...messages.map((message) => createHtml("li", {}, message)));
+  }
 }
 
 function renderPanels() {
@@ -51,8 +53,9 @@ async function refreshPage(token) {
   getElement("content").classList.toggle("outdated", status.stale);
   renderHealth(
     status.stale ? "Stale" : problems.length ? "Degraded" : "Healthy",
-    problems.length ? "red" : "green",
+    problems.length ? "red" : status.warnings.length ? "amber" : "green",
     problems,
+    status.warnings,
   );
   renderPanels();
 }
