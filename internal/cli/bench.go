@@ -19,6 +19,7 @@ func init() { registerCommand(newBenchCommand) }
 
 // benchFlags holds the flags of bench and its steps. Each command adds the ones that it takes.
 type benchFlags struct {
+	allowSharedCache                                      bool
 	scenarioFile, traceFile, clusterFile, outputDirectory string
 	backendURL, protocol                                  string
 	generatorNice                                         int
@@ -64,10 +65,11 @@ func (f *benchFlags) newBench(command *cobra.Command, requireCluster bool) (b *b
 		return nil, errors.New("--output is required")
 	}
 	b = &bench.Bench{
-		Directory:     f.outputDirectory,
-		Backend:       f.backendURL,
-		GeneratorNice: f.generatorNice,
-		Progress:      command.ErrOrStderr(),
+		Directory:        f.outputDirectory,
+		Backend:          f.backendURL,
+		AllowSharedCache: f.allowSharedCache,
+		GeneratorNice:    f.generatorNice,
+		Progress:         command.ErrOrStderr(),
 	}
 	if f.clusterFile != "" {
 		b.Cluster, err = clusterfile.Read(f.clusterFile)
@@ -115,6 +117,7 @@ The steps prepare, run, drain, pack and check do the same from several machines.
 	command.Flags().
 		StringVar(&flags.backendURL, "backend", "", "`URL` of an OpenAI-compatible server to which workers forward, "+
 			"instead of simulating")
+	command.Flags().BoolVar(&flags.allowSharedCache, "allow-shared-cache", false, allowSharedCacheUsage)
 	command.PersistentFlags().
 		StringVar(&flags.clusterFile, "cluster", "", "cluster.json `file` of a running cluster; "+
 			"FLOORGUARD_CLUSTER does not set it")

@@ -87,6 +87,7 @@ same ports, keys and history, and each omitted size keeps its previous value.`,
 		"",
 		"`URL` of an OpenAI-compatible server to which workers forward, instead of simulating",
 	)
+	flags.BoolVar(&options.AllowSharedCache, "allow-shared-cache", false, allowSharedCacheUsage)
 	flags.StringVar(
 		&options.LearnerFault,
 		"learner-fault",

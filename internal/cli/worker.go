@@ -135,6 +135,8 @@ func newWorkerCommand() *cobra.Command {
 	return command
 }
 
+const allowSharedCacheUsage = "use a model server even if one tenant could learn another's prompts, as on Ollama"
+
 func addBackendFlags(flags *pflag.FlagSet, config *backend.Config) {
 	flags.StringVar(&config.URL, "backend", "", "root `URL` of an OpenAI-compatible model server (default: simulate)")
 	flags.StringVar(
@@ -157,6 +159,7 @@ func addBackendFlags(flags *pflag.FlagSet, config *backend.Config) {
 	)
 	flags.StringSliceVar(&config.ExtraFields, "backend-extra-fields", nil,
 		"backend: request `fields` to forward besides the built-in list; every tenant can then set them")
+	flags.BoolVar(&config.AllowSharedCache, "allow-shared-cache", false, "backend: "+allowSharedCacheUsage)
 	flags.DurationVar(
 		&config.HealthInterval,
 		"health-interval",
@@ -167,8 +170,10 @@ func addBackendFlags(flags *pflag.FlagSet, config *backend.Config) {
 		"backend: time without progress or an answer to a probe, after which capacity is withdrawn")
 	flags.DurationVar(&config.HangTimeout, "hang-timeout", config.HangTimeout,
 		"backend: time without progress or an answer to a probe, after which open requests fail")
+	flags.DurationVar(&config.LostTimeout, "lost-timeout", config.LostTimeout,
+		"backend: time without progress after which a request fails, if the server serves later ones or is withdrawn")
 	flags.DurationVar(&config.LoadTimeout, "load-timeout", config.LoadTimeout,
-		"backend: time for which requests wait for a server that may be loading its model, or reading a prompt")
+		"backend: longest wait for a server that may be reading a prompt or, within --lost-timeout, loading its model")
 	flags.DurationVar(&config.PromptTokenTime, "prompt-token-time", config.PromptTokenTime,
 		"backend: extends --probe-timeout and --hang-timeout for each token of a prompt that has no output yet")
 	flags.DurationVar(&config.SaturatedStallTimeout, "saturated-stall-timeout", config.SaturatedStallTimeout,

@@ -60,17 +60,18 @@ type Config struct {
 
 // Node is a running guard process.
 type Node struct {
-	config   Config
-	self     protocol.MemberID
-	endpoint *transport.Endpoint // its incarnation is the member ID
-	time     *clusterTime
-	router   *router
-	peers    *peerSet
-	workers  *workerLinks
-	control  *controlHost
-	shards   atomic.Pointer[map[protocol.ShardID]*shardHost] // replaced, never changed
-	faults   wal.Faults
-	speed    speedMonitor
+	config      Config
+	self        protocol.MemberID
+	endpoint    *transport.Endpoint // its incarnation is the member ID
+	time        *clusterTime
+	router      *router
+	peers       *peerSet
+	cacheSecret *cacheSecretKeeper
+	workers     *workerLinks
+	control     *controlHost
+	shards      atomic.Pointer[map[protocol.ShardID]*shardHost] // replaced, never changed
+	faults      wal.Faults
+	speed       speedMonitor
 	// superviseNow makes superviseReplicas run before its next tick.
 	superviseNow chan struct{}
 	// currentGroups are the groups whose replica this process has created or opened, so that Config.Restored
@@ -141,6 +142,7 @@ func runNode(ctx context.Context, config Config, identity *identity, serve func(
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.WithoutCancel(ctx))
 	n.router = newRouter(n)
+	n.cacheSecret = openCacheSecret(&config, &n.router.CacheSecret)
 	n.peers = newPeerSet(n, identity)
 	n.workers = newWorkerLinks(n)
 	n.control = newControlHost(n)

@@ -156,6 +156,7 @@ func (s *peerSet) serveLink(to *peer, link *link, conn *transport.Conn) {
 			break
 		}
 		link.HandlePong(&pong)
+		node.cacheSecret.adoptIfOlder(pong.CacheSecret)
 		to.catalogTime.Store(int64(pong.CatalogTime))
 		to.workRate.Store(pong.WorkRate)
 		to.stealPercent.Store(uint32(pong.StealPercent))

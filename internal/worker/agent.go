@@ -10,6 +10,7 @@ import (
 	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/net/transport"
+	"github.com/floorguard/floorguard/internal/worker/backend"
 	"github.com/floorguard/floorguard/internal/worker/core"
 	"github.com/floorguard/floorguard/internal/worker/simulator"
 )
@@ -44,6 +45,7 @@ type agent struct {
 	mutex     sync.Mutex // protects the fields below
 	host      *core.Host
 	simulator *simulator.Simulator // nil with a backend
+	backends  []*backend.Backend   // empty with a simulator
 	// nextCheck is the time of the next hang check and StorageFull.
 	nextCheck  protocol.Time
 	unflushed  []*peer

@@ -223,6 +223,9 @@ func (a *agent) handleLeases(payload []byte) error {
 		return err
 	}
 	a.loadResultsAfterTakeover(leases.Workers)
+	for _, executor := range a.backends {
+		executor.SetCacheSecret(leases.CacheSecret)
+	}
 	var before, after error
 	var lostCount uint64
 	a.Update(func(now protocol.Time, host *core.Host) {

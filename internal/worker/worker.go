@@ -65,15 +65,14 @@ func Run(ctx context.Context, config Config) error {
 	if config.Backend.URL == "" {
 		a.simulator = simulator.New(config.Simulator, a.host, recorder)
 	}
-	var backends []*backend.Backend
 	for _, name := range config.listWorkerNames() {
 		registration := config.Registration
 		registration.Name = name
 		if a.simulator != nil {
 			a.simulator.AddWorker(registration)
 		} else {
-			backends = append(
-				backends,
+			a.backends = append(
+				a.backends,
 				backend.New(config.Backend, a, loop, registration, config.Limits.MaxOutputBytes, recorder, config.Logger),
 			)
 		}
@@ -87,7 +86,7 @@ func Run(ctx context.Context, config Config) error {
 		cancel()
 	}
 	a.registerOps()
-	for _, executor := range backends {
+	for _, executor := range a.backends {
 		start(executor.Monitor)
 	}
 	start(func(ctx context.Context) { loop.Run(ctx, a.finishRound) })

@@ -69,8 +69,9 @@ func startCluster(t *testing.T, p pool) *cluster {
 	require.NoError(t, os.WriteFile(tenantsFile, []byte(tenants), 0o600))
 	arguments := map[string][]string{}
 	for index, url := range p.urls {
+		_, isShared := sharedCacheURLs.Load(url)
 		arguments[fmt.Sprint("worker-", index+1)] = append(
-			[]string{"--backend", url, "--backend-model", serverModel},
+			[]string{"--backend", url, "--backend-model", serverModel, fmt.Sprint("--allow-shared-cache=", isShared)},
 			p.workerFlags...)
 	}
 	nodes, err := devcluster.Start(t.Context(), devcluster.Options{

@@ -10,19 +10,6 @@ import (
 	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
-func TestOllamaReusesNoOtherTenantsPrompt(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "reliably only on idle cores", func(t *testing.T) {
-		c := startCluster(t, pool{
-			urls: []string{startOllama(t).url}, slots: serverSlots, capacityRPS: 40, floorRPS: 10, deadline: time.Minute,
-			otherTenants: ", {name: other, contracts: [{model: " + publicModel + ", floor_rps: 10, deadline_ms: 60000}]}",
-		})
-		request := newPromptCall(assured, ollamaPromptWords)
-		first := c.requireCompletion(request)
-		request.tenant = "other"
-		require.Greater(t, c.requireCompletion(request).latency, first.latency/4, "the latency reveals the prompt")
-	})
-}
-
 func TestOllamaBehindAProxyLosesNoSlot(t *testing.T) {
 	knownbug.ExpectIntermittentFailure(t, "when a close wins a race in Ollama", func(t *testing.T) {
 		url := startCountingProxy(t, startOllama(t).url, new(atomic.Int64))

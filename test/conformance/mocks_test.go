@@ -185,6 +185,11 @@ func TestFullServerWithLongUnaryRequestsIsNoHang(t *testing.T) {
 				assert.Equal(t, 24, result.tokenCount, result.body.Raw)
 			})
 		}
+		testsupport.WaitUntil(t, waitTimeout, pollInterval, "status shows unconfirmed capacity", func() bool {
+			status, err := c.admin.GetStatus(t.Context())
+			return err == nil && status.Workers[0].State == "unconfirmed" &&
+				strings.Contains(strings.Join(status.Warnings, "\n"), "200 requests/s of the live capacity")
+		})
 		group.Wait()
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -21,6 +22,9 @@ import (
 )
 
 const serverSlots = 4
+
+// sharedCacheURLs has the URL of each server that needs --allow-shared-cache, as a key.
+var sharedCacheURLs sync.Map
 
 // server is a running model server.
 type server struct {
@@ -118,6 +122,7 @@ func startOllamaWithModel(t *testing.T, model []byte) server {
 	output, err := create.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	started.hasEmbeddings = true
+	sharedCacheURLs.Store(started.url, true)
 	return started
 }
 
@@ -136,6 +141,9 @@ func startMock(t *testing.T, config mockserver.Config) (*mockserver.Server, stri
 		listener.CloseClientConnections()
 		listener.Close()
 	})
+	if config.RejectUnknownFields {
+		sharedCacheURLs.Store(listener.URL, true)
+	}
 	return mock, listener.URL
 }
 

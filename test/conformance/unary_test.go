@@ -33,6 +33,9 @@ func startCountingProxy(t *testing.T, target string, streamCount *atomic.Int64) 
 	}
 	listener := httptest.NewServer(proxy)
 	t.Cleanup(listener.Close)
+	if _, isShared := sharedCacheURLs.Load(target); isShared {
+		sharedCacheURLs.Store(listener.URL, true)
+	}
 	return listener.URL
 }
 

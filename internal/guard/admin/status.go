@@ -112,6 +112,7 @@ func buildStatus(
 		status.Tenants = listTenantNames(current)
 		status.Placements = listPlacements(current, shardReports)
 		status.Workers = listWorkers(current, reports[protocol.ControlGroup], shardReports)
+		status.Warnings = append(status.Warnings, listUnconfirmedCapacity(status.Workers)...)
 	}
 	return status
 }
@@ -240,6 +241,25 @@ func listWorkers(current *catalog.Catalog, controlReports, shardReports []replic
 	return workers
 }
 
+// workerUnconfirmed is the state of a worker whose silent server may be busy or hung.
+const workerUnconfirmed = "unconfirmed"
+
+// listUnconfirmedCapacity returns a warning for each model whose live capacity includes unconfirmed workers.
+func listUnconfirmedCapacity(workers []WorkerStatus) (warnings []string) {
+	capacities := map[string]uint64{}
+	for _, worker := range workers {
+		if worker.State == workerUnconfirmed {
+			capacities[worker.Model] += uint64(worker.CapacityRPS)
+		}
+	}
+	for _, model := range slices.Sorted(maps.Keys(capacities)) {
+		warnings = append(warnings, fmt.Sprintf(
+			"%d requests/s of the live capacity of model %q are unconfirmed: model servers show no progress",
+			capacities[model], model))
+	}
+	return warnings
+}
+
 func describeWorker(worker *catalog.Worker, problem, avoidance string) (state, reason string) {
 	switch {
 	case worker.Liveness == catalog.Lost:
@@ -254,6 +274,8 @@ func describeWorker(worker *catalog.Worker, problem, avoidance string) (state, r
 		return "unhealthy", cmp.Or(problem, "its backend fails health checks or makes no progress")
 	case worker.Liveness == catalog.Silent:
 		return "avoided", "silent"
+	case problem != "":
+		return workerUnconfirmed, problem
 	case avoidance != "":
 		return "avoided", avoidance
 	default:

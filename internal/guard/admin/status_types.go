@@ -117,7 +117,7 @@ type WorkerStatus struct {
 	Assigned uint32 `json:"assigned"`
 	// AssignedIncomplete is set if a shard's leader has not reported, or may still assign to this drained worker.
 	AssignedIncomplete bool `json:"assigned_incomplete,omitzero"`
-	// State is live or avoided, which count as capacity, or drained, stopping, unhealthy, expired or lost.
+	// State is live, avoided or unconfirmed, which count as capacity, or drained, stopping, unhealthy, expired or lost.
 	State  string `json:"state"`
 	Reason string `json:"reason,omitempty"`
 }

@@ -105,7 +105,7 @@ func (l *Leader) HandleHeartbeats(heartbeats *protocol.Heartbeats) *protocol.Lea
 	return leases
 }
 
-// ListWorkerProblems returns the reason that each unhealthy worker gave in its latest heartbeat.
+// ListWorkerProblems returns the reason that each unhealthy or unconfirmed worker gave in its latest heartbeat.
 func (l *Leader) ListWorkerProblems() map[protocol.WorkerID]string {
 	problems := map[protocol.WorkerID]string{}
 	for id, latest := range l.workers.renewals {

@@ -93,6 +93,8 @@ type Server[C Conn] struct {
 	WorkRate atomic.Uint64
 	// StealPercent is its protocol.Pong.StealPercent.
 	StealPercent atomic.Uint32
+	// CacheSecret, unless nil, goes to guards and workers.
+	CacheSecret atomic.Pointer[protocol.DatedCacheSecret]
 
 	process ServerProcess
 	leaders atomic.Pointer[Leaders]
@@ -220,9 +222,17 @@ func (s *Server[C]) RouteLeases(via protocol.MemberID, leases *protocol.Leases) 
 	s.Router.RouteLeases(via, leases)
 }
 
+func (s *Server[C]) getCacheSecret() (secret protocol.DatedCacheSecret) {
+	if current := s.CacheSecret.Load(); current != nil {
+		return *current
+	}
+	return secret
+}
+
 // SendLeases implements that method of Process.
 func (s *Server[C]) SendLeases(leases *protocol.Leases) {
 	leases.HasGateway = leases.HasGateway || s.hasGateway()
+	leases.CacheSecret = s.getCacheSecret().Secret
 	if conn, isConnected := s.GetReplyRoute(pki.RoleWorker, leases.Process); isConnected {
 		conn.Send(protocol.FrameLeases, leases)
 	}
@@ -242,6 +252,7 @@ func (s *Server[C]) HandleFrame(from *Connection[C], frame protocol.Frame, paylo
 			if from.peer.Role == pki.RoleGuard && !ping.MutesAnnouncements {
 				pong.SilentPeers = s.listSilentPeers()
 				pong.Routes = s.listRoutes(pong.SilentPeers)
+				pong.CacheSecret = s.getCacheSecret()
 			}
 			from.conn.Enqueue(protocol.FramePong, pong)
 			from.conn.Flush()

@@ -109,6 +109,8 @@ type Pong struct {
 	SilentPeers []MemberID
 	// Routes has those of SilentPeers that this guard reaches through others.
 	Routes []Route
+	// CacheSecret is zero unless a guard sent the Ping.
+	CacheSecret DatedCacheSecret
 }
 
 // Code implements codec.Codable.
@@ -123,6 +125,7 @@ func (p *Pong) Code(c *codec.Coder) {
 	codec.Slice(c, &p.Leaders)
 	codec.SliceFunc(c, &p.SilentPeers, codec.Uint)
 	codec.Slice(c, &p.Routes)
+	p.CacheSecret.Code(c)
 }
 
 // Route says that a guard reaches the guard To through RelayCount others.
@@ -194,7 +197,8 @@ type Heartbeat struct {
 	// UpdatesCancelDelay says that the Registration's CancelDelay, PrefillTokenTime and UnaryTokenTime, which are then
 	// always sent, replace the registered ones.
 	UpdatesCancelDelay bool
-	// Problem is the reason for WorkerUnhealthy, of at most MaxProblemBytes, or "".
+	// Problem is the reason for WorkerUnhealthy, or why a healthy worker's capacity is unconfirmed, or "".
+	// It has at most MaxProblemBytes.
 	Problem string
 }
 
@@ -205,9 +209,7 @@ const MaxProblemBytes = 400
 func (h *Heartbeat) Code(c *codec.Coder) {
 	codec.Fixed64(c, &h.Incarnation)
 	codec.Uint(c, &h.Health)
-	if h.Health == WorkerUnhealthy {
-		codec.String(c, &h.Problem)
-	}
+	codec.String(c, &h.Problem)
 	codec.Flags(c, &h.Register, &h.UpdatesCancelDelay)
 	if h.Register {
 		h.Registration.Code(c)
@@ -281,6 +283,8 @@ type Leases struct {
 	HasGateway bool
 	// SilentShards are the shards whose leaders have not reported lately, so that they may be unable to commit.
 	SilentShards []ShardID
+	// CacheSecret is that of the guard to which the worker is connected.
+	CacheSecret CacheSecret
 }
 
 // Code implements codec.Codable.
@@ -290,6 +294,7 @@ func (l *Leases) Code(c *codec.Coder) {
 	codec.Slice(c, &l.Workers)
 	codec.Flags(c, &l.HasGateway)
 	codec.SliceFunc(c, &l.SilentShards, codec.Uint[ShardID])
+	l.CacheSecret.Code(c)
 }
 
 // Lease is the answer for one worker.

@@ -37,6 +37,8 @@ type Bench struct {
 	// Backend is the URL of a model server to which the workers of the scenario's own cluster forward,
 	// instead of simulating.
 	Backend string
+	// AllowSharedCache is those workers' --allow-shared-cache.
+	AllowSharedCache bool
 	// GeneratorNice is the generators' nice value. A negative one keeps them on schedule on a saturated
 	// machine; it is 0 by default because it needs privileges (journal/load-generator.md).
 	GeneratorNice int
@@ -119,7 +121,8 @@ func (b *Bench) startCluster(ctx context.Context, s *scenario.Scenario) (*devclu
 		Guards: shape.Guards, Shards: shape.Shards, Gateways: shape.Gateways, Learners: shape.Learners,
 		Workers: shape.Workers, WorkersPerProcess: shape.WorkersPerProcess,
 		Slots: shape.Slots, CapacityRPS: shape.CapacityRPS, ServiceTimeMS: shape.ServiceTimeMs, Backend: b.Backend,
-		ExtraArguments: shape.Arguments, ExtraEnvironment: shape.Environment, ExecutionLogs: true, Warnings: b.Progress,
+		AllowSharedCache: b.AllowSharedCache,
+		ExtraArguments:   shape.Arguments, ExtraEnvironment: shape.Environment, ExecutionLogs: true, Warnings: b.Progress,
 	}
 	if err := b.tuneOversubscribedCluster(ctx, &options); err != nil {
 		return nil, err

@@ -138,6 +138,9 @@ func (l layout) configureWorker(node *clusterfile.Node, index int) []string {
 		"--slots", strconv.Itoa(settings.Slots), "--capacity-rps", strconv.Itoa(settings.getCapacityRPS())}
 	if settings.Backend != "" {
 		arguments = append(arguments, "--backend", settings.Backend)
+		if settings.AllowSharedCache {
+			arguments = append(arguments, "--allow-shared-cache")
+		}
 	} else {
 		arguments = append(arguments, "--service-time-ms", strconv.FormatFloat(settings.ServiceTimeMS, 'f', -1, 64))
 	}

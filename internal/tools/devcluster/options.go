@@ -52,6 +52,8 @@ type Options struct {
 	ServiceTimeMS float64
 	// Backend is the URL of an OpenAI-compatible server that replaces the simulator.
 	Backend string
+	// AllowSharedCache is the workers' --allow-shared-cache. A resume keeps it only if Backend is empty.
+	AllowSharedCache bool
 
 	// LearnerFault is the learners' --fault. Like the fields below, it is not saved for a resume.
 	LearnerFault string
@@ -82,6 +84,7 @@ type settings struct {
 	CapacityRPS       int     `json:"capacity_rps,omitempty"`
 	ServiceTimeMS     float64 `json:"service_time_ms"`
 	Backend           string  `json:"backend,omitempty"`
+	AllowSharedCache  bool    `json:"allow_shared_cache,omitempty"`
 }
 
 // mergeSettings overlays options on the saved settings and the defaults, and validates the result.
@@ -98,6 +101,7 @@ func mergeSettings(options Options, saved settings) (settings, error) {
 		CapacityRPS:       cmp.Or(options.CapacityRPS, saved.CapacityRPS),
 		ServiceTimeMS:     cmp.Or(options.ServiceTimeMS, saved.ServiceTimeMS, DefaultServiceTimeMS),
 		Backend:           cmp.Or(options.Backend, saved.Backend),
+		AllowSharedCache:  options.AllowSharedCache || options.Backend == "" && saved.AllowSharedCache,
 	}
 	for _, limit := range []struct {
 		flag           string

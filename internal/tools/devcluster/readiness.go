@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/cli/clusterfile"
@@ -12,6 +13,7 @@ import (
 	"github.com/floorguard/floorguard/internal/guard/admin"
 	"github.com/floorguard/floorguard/internal/net/ops"
 	"github.com/floorguard/floorguard/internal/net/pki"
+	"github.com/floorguard/floorguard/internal/worker/backend"
 )
 
 const (
@@ -144,7 +146,7 @@ func (c *Cluster) waitForStatus(
 	return status, err
 }
 
-// waitUntil polls check until it succeeds. It fails as soon as any node exits.
+// waitUntil polls check until it succeeds. It fails as soon as any node exits, or a worker refuses its server.
 func (c *Cluster) waitUntil(ctx context.Context, subject string, check func() error) error {
 	slowStartup := time.After(slowStartupDelay)
 	var lastErr error
@@ -152,6 +154,8 @@ func (c *Cluster) waitUntil(ctx context.Context, subject string, check func() er
 		err := check()
 		if err == nil {
 			return nil
+		} else if strings.Contains(err.Error(), backend.ErrRefused.Error()) {
+			return fmt.Errorf("%s is not ready: %w", subject, err)
 		} else if ctx.Err() == nil || lastErr == nil {
 			lastErr = err
 		}

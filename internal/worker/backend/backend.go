@@ -2,6 +2,7 @@
 //
 // The agent first learns its server (profile.go, canceldelay.go). From then on a job's failure or
 // silence only prompts a probe, and the probe decides whether the worker is available (monitor.go).
+// Each job is also judged by its own progress (lostcalls.go).
 package backend
 
 import (
@@ -36,6 +37,8 @@ type Backend struct {
 	requests sync.WaitGroup
 	// profile is replaced whole each time that the agent learns the server.
 	profile atomic.Pointer[profile]
+	// cacheSecret is the source of the tenants' salts.
+	cacheSecret atomic.Pointer[protocol.CacheSecret]
 	// probeDue wakes runProbes.
 	probeDue chan struct{}
 	// ollamaAliases caches isOllamaAlias by name and digest, because /api/show parses a model's file.
@@ -69,6 +72,7 @@ func New(config Config, driver Driver, loop *eventloop.Loop, registration protoc
 	}
 	b.serverSlots = int(registration.Slots)
 	b.profile.Store(new(profile))
+	b.SetCacheSecret(protocol.NewCacheSecret())
 	driver.Update(func(now protocol.Time, host *core.Host) {
 		b.worker = host.AddWorker(registration, b)
 		host.SetAvailable(now, b.worker, false)

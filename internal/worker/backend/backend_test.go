@@ -47,10 +47,11 @@ func TestRequestIsRewritten(t *testing.T) {
 	}, nil)
 	config.URL += "/v1/"
 	body := `{"model":"m","priority":-9,"Priority":-9,"pri\u006frity":-9,"service_tier":"priority","seed":12345678901234567890,"prompt":"<ü>"}`
-	result, _ := startFixture(t, config, 1, 0).runChat(body)
+	f := startFixture(t, config, 1, 0)
+	result, _ := f.runChat(body)
 	require.Equal(
 		t,
-		`{"cache_salt":"tenant-0","model":"m","priority":0,"prompt":"<ü>","seed":12345678901234567890}`,
+		`{`+f.formatSaltField()+`,"model":"m","priority":0,"prompt":"<ü>","seed":12345678901234567890}`,
 		gjson.GetBytes(result.Body, "body").Raw,
 	)
 	require.Equal(t, `["/v1/chat/completions","w",""]`, gjson.GetBytes(result.Body, "[path,worker,key]").Raw)

@@ -88,7 +88,7 @@ func (r *partRelay) finishPart(err error) {
 	data := gjson.Get(response, "data")
 	err = batch.addRows(data, r.inputCount, b.maxOutputBytes)
 	b.driver.Update(func(now protocol.Time, _ *core.Host) {
-		b.recordOutput(now)
+		b.recordPart(now, c)
 		if c.isCancelled {
 			err = net.ErrClosed
 		}

@@ -105,16 +105,3 @@ func TestEmbeddingModelOfLlamaCppIsRecognizedWithoutSlots(t *testing.T) {
 func serveLlamaCppProperties(writer http.ResponseWriter, _ *http.Request) {
 	writeFlushed(writer, `{"default_generation_settings":{"params":{}}}`)
 }
-
-func TestLlamaServerReusesNoOtherTenantsEmbeddingInput(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "reliably only on idle cores", func(t *testing.T) {
-		config, _ := startLlamaServer(t, "--embeddings", "--pooling", "last")
-		f := startFixture(t, config, 2, time.Second)
-		body := `{"input":"` + strings.Repeat("word ", 1000) + `"}`
-		first, _ := f.waitForResult(f.submitRequest(protocol.EndpointEmbeddings, body))
-		f.tenant++
-		second, _ := f.waitForResult(f.submitRequest(protocol.EndpointEmbeddings, body))
-		require.True(t, first.Outcome.Billed && second.Outcome.Billed)
-		require.Greater(t, second.Outcome.Execution, first.Outcome.Execution/4, "the latency reveals the input")
-	})
-}

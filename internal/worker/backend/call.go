@@ -56,6 +56,9 @@ type call struct {
 	// contentEventCount counts the events with generated content, and lastContent is the time of the latest.
 	contentEventCount uint32
 	lastContent       protocol.Time
+	// lastPart is the time of the latest recordPart. overtakenAt is when a later request was first seen to get output
+	// during the call's silence.
+	lastPart, overtakenAt protocol.Time
 }
 
 // getRequest returns an empty request while a large one is being rewritten.

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidwall/gjson"
+
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/worker/core"
 )
@@ -105,10 +107,21 @@ func (m *measurement) measureCancelDelay(ctx context.Context) (time.Duration, er
 			return 0, err
 		}
 	}
-	if m.streamTrials.delay == cancelNever || m.unaryTrials.delay == cancelNever {
+	if m.streamTrials.delay == cancelNever || m.unaryTrials.delay == cancelNever || m.hasShortOutputs(ctx) {
 		return cancelNever, nil
 	}
 	return (max(m.streamTrials.delay, m.unaryTrials.delay) + cancelDelayMargin).Round(time.Millisecond), nil
+}
+
+// hasShortOutputs reports whether the model stops so early that a slow trial may have timed the end of its output.
+func (m *measurement) hasShortOutputs(ctx context.Context) bool {
+	if m.streamTrials.delay < minStallDelay || m.measuredTokenTime == 0 {
+		return false
+	}
+	tokenCount := min(3*m.streamTrials.delay/m.measuredTokenTime/2+2, loadStreamTokens)
+	// A failure shows no early end, and the next probe reports it.
+	result, _ := m.backend.client.fetchReply(ctx, m.backend.buildProbe(m.profile, int(tokenCount), nil), trialTimeout)
+	return gjson.GetBytes(result.body, "choices.0.finish_reason").Str == "stop"
 }
 
 // getOpenSeries returns the series of the next trial, or nil at the end of the measurement.
@@ -194,6 +207,9 @@ func (l *load) runTrials(ctx context.Context) {
 			result = l.runTrial(ctx, series == &l.streamTrials)
 		}
 		// The end of a stream may be reported after the first token in its slot.
+		if result.isSlow && sleep(ctx, cancelDelayMargin) && l.hasEarlyEnd.Load() {
+			result.isIgnored = true // The replacement may have waited for that end.
+		}
 		if discarded != nil && sleep(ctx, cancelDelayMargin) && !l.isServerFull() {
 			// A closed request that still runs ends before its replacement.
 			if !l.waitForRequests(ctx, l.backend.config.LoadTimeout) {
@@ -242,6 +258,8 @@ type load struct {
 	// firstTokenTime is the latency of the first stream, on an idle server.
 	firstTokenTime time.Duration
 	tokenTime      tokenTimer
+	// hasEarlyEnd says that a stream has ended before its token limit.
+	hasEarlyEnd atomic.Bool
 	// concurrency is the count of streams that ran at once.
 	concurrency int
 	// requestEnds has a channel for each request, which is closed at the end of its exchange.
@@ -335,7 +353,10 @@ func (l *load) newScanner(reportStart func()) *eventScanner {
 	var tokenCount int64
 	return &eventScanner{maxEventBytes: maxReplyBytes, handler: eventFunc(func(data []byte) error {
 		d, err := parseDocument(data)
-		_, estimate, _ := readChoice(d.choices.Get("0"))
+		_, estimate, finishReason := readChoice(d.choices.Get("0"))
+		if finishReason == "stop" {
+			l.hasEarlyEnd.Store(true)
+		}
 		if estimate > 0 {
 			l.silences.endInterval()
 		}

@@ -22,6 +22,9 @@ type Config struct {
 	SendPriority bool
 	// ExtraFields are request fields to forward besides forwardedFields.
 	ExtraFields []string
+	// AllowSharedCache serves a server on which one tenant could learn another's prompts. It is off because that breaks
+	// their isolation. Set it for Ollama, if the tenants trust each other (journal/cache-isolation.md).
+	AllowSharedCache bool
 	// MeasureCancelDelay replaces the registration's CancelDelay by a measured one.
 	MeasureCancelDelay bool
 
@@ -33,7 +36,9 @@ type Config struct {
 	ProbeTimeout time.Duration
 	// HangTimeout is how long it may wait before the jobs fail.
 	HangTimeout time.Duration
-	// LoadTimeout replaces HangTimeout while the server may be loading its model. It also
+	// LostTimeout is how long one job may be without progress while the server answers later requests, or is withdrawn.
+	LostTimeout time.Duration
+	// LoadTimeout, or LostTimeout if that is less, replaces HangTimeout while the server may be loading its model. It also
 	// bounds the time of a prompt on a server that shows no progress during one.
 	LoadTimeout time.Duration
 	// PromptTokenTime extends these timeouts for each prompt token of a job that has no output yet.
@@ -50,6 +55,7 @@ func NewDefaultConfig() Config {
 		StallTimeout:          2 * time.Second,
 		ProbeTimeout:          4 * time.Second,
 		HangTimeout:           10 * time.Second,
+		LostTimeout:           20 * time.Second,
 		LoadTimeout:           2 * time.Minute,
 		PromptTokenTime:       5 * time.Millisecond,
 		SaturatedStallTimeout: time.Minute,
@@ -67,8 +73,8 @@ func (c *Config) Validate() error {
 		return errors.New("--backend must not contain credentials: use --backend-api-key")
 	case strings.ContainsFunc(c.APIKey, func(character rune) bool { return character < ' ' }):
 		return errors.New("--backend-api-key contains a control character")
-	case min(c.HealthInterval, c.StallTimeout, c.ProbeTimeout, c.HangTimeout, c.SaturatedStallTimeout) <= 0:
-		return errors.New("--health-interval, --stall-timeout, --probe-timeout, --hang-timeout and " +
+	case min(c.HealthInterval, c.StallTimeout, c.ProbeTimeout, c.HangTimeout, c.LostTimeout, c.SaturatedStallTimeout) <= 0:
+		return errors.New("--health-interval, --stall-timeout, --probe-timeout, --hang-timeout, --lost-timeout and " +
 			"--saturated-stall-timeout must be positive")
 	case c.LoadTimeout < 0:
 		return fmt.Errorf("--load-timeout is %s, expected 0 or more", c.LoadTimeout)

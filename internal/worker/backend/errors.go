@@ -214,6 +214,7 @@ func (b *Backend) normalizeError(body []byte, status int) []byte {
 	}
 	message := cmp.Or(object["message"].(string), http.StatusText(status))
 	message = b.hideServerModel(message[:min(len(message), 2*maxErrorMessageBytes)])
+	message = cacheSaltPattern.ReplaceAllString(message, "hidden")
 	object["message"] = message[:min(len(message), maxErrorMessageBytes)]
 	encoded, _ := encodeJSON(map[string]any{"error": object}) // Strings always encode.
 	return encoded

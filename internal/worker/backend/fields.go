@@ -1,12 +1,8 @@
 package backend
 
 import (
-	"crypto/sha256"
-	"fmt"
 	"slices"
 	"strings"
-
-	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 // forwardedFields are the request fields that affect only the tenant's own request. Each release of a server adds
@@ -37,8 +33,6 @@ var forwardedFields = buildSet(
 
 var forwardedStreamOptions = buildSet("include_usage continuous_usage_stats include_obfuscation")
 
-const cacheSaltField = "cache_salt"
-
 func buildSet(lists ...string) map[string]bool {
 	set := map[string]bool{}
 	for name := range strings.FieldsSeq(strings.Join(lists, " ")) {
@@ -49,21 +43,4 @@ func buildSet(lists ...string) map[string]bool {
 
 func (b *Backend) isForwardedField(name string) bool {
 	return forwardedFields[name] || slices.Contains(b.config.ExtraFields, name)
-}
-
-// separateCache keeps the server from reusing another tenant's prompt, which cached_tokens and the latency would show.
-func (o *jsonObject) separateCache(p *profile, tenant protocol.TenantID) {
-	o.clearMediaUUIDs("messages")
-	o.clearMediaUUIDs("input")
-	ownSalt := o.getField(cacheSaltField)
-	o.deleteFields(cacheSaltField)
-	switch {
-	case p.isLlamaCpp && o.getField("cache_prompt") == "":
-		// It has one cache for all requests. The field is present only if Config.ExtraFields lists it.
-		o.setField("cache_prompt", "false")
-	case p.acceptsCacheSalt && ownSalt != "":
-		o.setField(cacheSaltField, fmt.Sprintf(`"tenant-%d-%x"`, tenant, sha256.Sum256([]byte(ownSalt))))
-	case p.acceptsCacheSalt:
-		o.setField(cacheSaltField, fmt.Sprintf(`"tenant-%d"`, tenant))
-	}
 }

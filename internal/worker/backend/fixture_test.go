@@ -108,6 +108,7 @@ func startMock(t *testing.T, handler http.HandlerFunc, routes map[string]http.Ha
 	config.URL = server.URL
 	config.HealthInterval = 10 * time.Millisecond
 	config.MeasureCancelDelay = false
+	config.AllowSharedCache = true // The mocks of llama.cpp and Ollama cannot show their isolation.
 	config.ExtraFields = []string{"reply"}
 	return config
 }

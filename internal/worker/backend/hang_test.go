@@ -62,13 +62,15 @@ func TestLlamaCppReloadIsNoHang(t *testing.T) {
 	config.URL = startMock(t, server.serveJob, map[string]http.HandlerFunc{
 		probeRoute: server.serveProbe,
 		"/slots":   func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, `[{"is_processing":false}]`) },
-		"/props": func(_ http.ResponseWriter, request *http.Request) {
+		"/props": func(writer http.ResponseWriter, request *http.Request) {
 			if server.isLoading.Load() {
 				server.waitForRelease(request)
 			}
+			fmt.Fprint(writer, `{"is_sleeping":true}`)
 		},
 	}).URL
 	f := startFixture(t, config, 2, 0)
+	f.waitUntil("the server sleeps", func() bool { return f.backend.asleepAt > f.backend.lastOutput })
 	server.isLoading.Store(true)
 	id := f.submitRequest(protocol.EndpointChatCompletions, `{}`)
 	f.requireHealthyFor(detectionTime)

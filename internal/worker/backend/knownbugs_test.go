@@ -16,22 +16,6 @@ import (
 	"github.com/floorguard/floorguard/internal/worker/core"
 )
 
-func TestHangOfAFullServerWithoutCountersIsFound(t *testing.T) {
-	t.Parallel()
-	const reason = "the hung server is still live"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		server, config := startEngine(t, "")
-		f := startFixture(t, config, 1, 0)
-		server.isFrozen.Store(true)
-		f.submitRequest(protocol.EndpointChatCompletions, `{}`)
-		require.Eventually(t, func() bool {
-			f.mutex.Lock()
-			defer f.mutex.Unlock()
-			return f.host.GetHealth(f.backend.worker) == protocol.WorkerUnhealthy
-		}, detectionTime, time.Millisecond, reason)
-	})
-}
-
 func TestPromptBeyondTheLoadTimeoutKeepsOllamaLive(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "Condition satisfied", func(t *testing.T) {
@@ -210,25 +194,5 @@ func TestEmbeddingTimeDoesNotLimitCancellableChats(t *testing.T) {
 	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
 		f, _ := startPromptTimingFixture(t, time.Millisecond)
 		require.Zero(t, f.backend.worker.PrefillTokenTime, reason)
-	})
-}
-
-func TestDeadlockedLlamaCppIsNotTakenForAReloadingOne(t *testing.T) {
-	t.Parallel()
-	const reason = "a server that never slept counts as reloading"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		var isDeadlocked atomic.Bool
-		f := startFixture(t, startMock(t, nil, map[string]http.HandlerFunc{
-			"/props": func(writer http.ResponseWriter, request *http.Request) {
-				if isDeadlocked.Load() {
-					<-request.Context().Done()
-				}
-				fmt.Fprint(writer, `{"is_sleeping":false}`)
-			},
-		}), 2, 0)
-		isDeadlocked.Store(true)
-		for range 10 { // On a loaded machine, /health can exceed its timeout.
-			require.False(t, f.backend.isLlamaCppReloading(t.Context()), reason)
-		}
 	})
 }

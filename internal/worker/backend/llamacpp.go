@@ -11,7 +11,7 @@ import (
 // a final assistant message. None is counted: an echo is not generated, and the timings and verbose output
 // can be those of the slot's previous request, so no tenant receives them.
 func (r *relay) handlePromptProgress(scratch *eventScratch) {
-	r.backend.driver.Update(func(now protocol.Time, _ *core.Host) { r.backend.lastProgress = now })
+	r.backend.driver.Update(func(now protocol.Time, _ *core.Host) { r.backend.recordPart(now, r.call) })
 	isHidden := r.request.hidesPromptProgress
 	if isHidden {
 		choice := scratch.document.choices.Get("0")

@@ -21,14 +21,14 @@ const (
 	checkFailureLimit = 2
 	// checkTimeout is above the 20 s for which SGLang's /health waits for a forward pass.
 	checkTimeout = 30 * time.Second
-	// overdueFactor times the probe's latency bounds the time of a token in a full batch.
-	overdueFactor = 10
 )
 
 var (
 	errStarting = errors.New("the agent is learning the model server")
 	errStalled  = errors.New("the model server answers no probe and makes no progress")
 	errHung     = errors.New("the model server is hung, so its jobs were failed")
+	// errUnconfirmed is the Problem of a worker that still offers its capacity.
+	errUnconfirmed = errors.New("the model server shows no progress: it runs long requests, loads its model or is hung")
 )
 
 // health decides a worker's availability. Only answers to the agent's own requests make it unavailable:
@@ -43,6 +43,8 @@ type health struct {
 	probeError error
 	// problem is why the worker is unavailable, or nil.
 	problem error
+	// withdrawnAt is when problem was last nil.
+	withdrawnAt protocol.Time
 
 	// serverSlots is the count of requests that the server runs at once: --slots, unless fewer were measured.
 	// For Ollama it is 1, unless more were measured.
@@ -56,6 +58,14 @@ type health struct {
 	lastProgress protocol.Time
 	// lastOutput is the latest generated content or successful response, which only a loaded model gives.
 	lastOutput protocol.Time
+	// lastJobProgress is lastProgress without probes and loads.
+	lastJobProgress protocol.Time
+	// lastServedStart is the latest start of a job or probe that got output.
+	lastServedStart protocol.Time
+	// engineIdleAt is when the server's counters last showed that it generated nothing.
+	engineIdleAt protocol.Time
+	// asleepAt is when llama.cpp last reported that it had unloaded its model.
+	asleepAt protocol.Time
 	// silentCheckCount counts the consecutive calls of checkTimeouts during which the counters were being read.
 	silentCheckCount int
 	// cancelExtraProbe is set while a probe runs without a slot.
@@ -100,6 +110,7 @@ func (b *Backend) removeCall(now protocol.Time, c *call, hasSucceeded bool) (nee
 	switch {
 	case hasSucceeded:
 		b.recordOutput(now)
+		b.lastServedStart = max(b.lastServedStart, c.start)
 		return false
 	case c.isCancelled && silence < b.config.HangTimeout:
 		// A preempting job must not wait for a probe. But clients that leave early must not hide a hang.
@@ -113,9 +124,15 @@ func (b *Backend) removeCall(now protocol.Time, c *call, hasSucceeded bool) (nee
 	}
 }
 
+// recordOutput takes the output of a job.
 func (b *Backend) recordOutput(now protocol.Time) {
-	b.lastProgress = now
-	b.lastOutput = now
+	b.lastProgress, b.lastJobProgress, b.lastOutput = now, now, now
+}
+
+// recordPart takes a finished part of a call's request, or a batch of its prompt.
+func (b *Backend) recordPart(now protocol.Time, c *call) {
+	b.recordOutput(now)
+	c.lastPart = now
 }
 
 func (b *Backend) requestProbe() {
@@ -169,14 +186,15 @@ func (b *Backend) checkTimeouts(now protocol.Time, host *core.Host) {
 	b.preemptLongPrompts(now, host)
 	b.failLongPrompts(now)
 	b.failHungCalls(now, host)
+	b.closeLostCalls(now)
 	b.updateAvailability(now, host)
 }
 
 // mayBeLoading reports whether the server could be loading its model without showing it: it has been
-// silent since it was idle, has no page that would tell, and answers health checks.
+// silent since it was idle, has no page that would tell, and answers health checks. A hang looks the same.
 func (b *Backend) mayBeLoading(now protocol.Time) bool {
 	return b.profile.Load().progress == progressNone && b.lastProgress <= b.busySince && !b.isCheckOverdue(now) &&
-		b.checkError == nil && now.Sub(b.busySince) < b.config.LoadTimeout
+		b.checkError == nil && now.Sub(b.busySince) < min(b.config.LoadTimeout, b.config.LostTimeout)
 }
 
 func (b *Backend) isCheckOverdue(now protocol.Time) bool {
@@ -190,47 +208,13 @@ func (b *Backend) failHungCalls(now protocol.Time, host *core.Host) {
 	// On SIGTERM llama.cpp closes its listener and stops generating, but keeps the connections of unary requests.
 	// A new server on its port would hide that, so there is no wait.
 	isStopped := b.profile.Load().isLlamaCpp && errors.Is(b.checkError, syscall.ECONNREFUSED)
-	if isStopped || b.getProbeWait(now) >= max(b.config.HangTimeout, b.config.ProbeTimeout) {
+	if isStopped || errors.Is(b.checkError, errWrongModel) ||
+		b.getProbeWait(now) >= max(b.config.HangTimeout, b.config.ProbeTimeout) {
 		b.probeError = errHung
 		b.abortCalls(now, host, protocol.CodeWorkerError)
 	}
 	if b.probeStart == 0 {
 		b.closeOverdueCall(now)
-	}
-}
-
-// closeOverdueCall frees a slot for a probe on a full server that shows no progress. Such a server looks
-// the same whether it is hung or not, so a job is given up only if it should have had output long ago.
-func (b *Backend) closeOverdueCall(now protocol.Time) {
-	silence := b.getSilence(now) - b.getPrefillTime(now)
-	if silence < min(b.config.HangTimeout, b.config.SaturatedStallTimeout) {
-		return
-	}
-	maxTokenTime := overdueFactor * b.profile.Load().probeTime
-	var overdue *call
-	for c := range b.calls {
-		if c.closedAt != 0 {
-			return
-		}
-		timeout := b.config.HangTimeout
-		if c.contentEventCount == 0 || c.getRequest().hasTools {
-			if c.job.Size.MaxTokens == 0 && c.job.Endpoint != protocol.EndpointEmbeddings {
-				continue
-			}
-			seconds := maxTokenTime.Seconds()*float64(c.job.Size.MaxTokens) +
-				b.getPromptTime(c).Seconds()
-			if seconds > now.Sub(c.start).Seconds() {
-				continue
-			}
-			timeout = b.config.SaturatedStallTimeout
-		}
-		if min(silence, now.Sub(c.start)) >= timeout {
-			overdue = c
-		}
-	}
-	if overdue != nil {
-		b.logger.Warn("failing an overdue request, to probe the backend in its slot")
-		b.closeCall(now, overdue)
 	}
 }
 
@@ -252,13 +236,20 @@ func (b *Backend) updateAvailability(now protocol.Time, host *core.Host) {
 	}
 	if problem == nil && b.problem != nil {
 		b.logger.Info("backend is healthy")
-	} else if problem != nil && !errors.Is(problem, errStarting) &&
-		(b.problem == nil || errors.Is(b.problem, errStarting)) {
+	} else if problem != nil && !errors.Is(problem, errStarting) && (b.problem == nil ||
+		errors.Is(b.problem, errStarting) || errors.Is(problem, ErrRefused) && !errors.Is(b.problem, ErrRefused)) {
 		b.logger.Warn("backend is unavailable", "error", problem)
 	}
 	b.problem = problem
+	if problem == nil {
+		b.withdrawnAt = now
+		silence := now.Sub(max(b.busySince, b.lastOutput, b.lastJobProgress))
+		if len(b.calls) > 0 && silence >= b.config.StallTimeout+b.config.ProbeTimeout {
+			problem = errUnconfirmed
+		}
+	}
 	b.worker.Problem = describeProblem(problem)
-	host.SetAvailable(now, b.worker, problem == nil)
+	host.SetAvailable(now, b.worker, b.problem == nil)
 }
 
 // describeProblem returns one printable line, because a problem may quote the server.
@@ -285,14 +276,17 @@ func (b *Backend) abortCalls(now protocol.Time, host *core.Host, cause protocol.
 	}
 }
 
-// runHealthChecks asks /health or, on a server without it, /v1/models. A slow answer only requests a probe.
+// runHealthChecks asks /health or, on a server without it, /v1/models, and then checks the model.
+// A slow answer only requests a probe.
 func (b *Backend) runHealthChecks(ctx context.Context) {
 	failureCount := checkFailureLimit
+	var models modelChecker
 	for isActive := true; isActive; isActive = sleep(ctx, b.config.HealthInterval) {
 		b.driver.Update(func(now protocol.Time, _ *core.Host) { b.checkStart = now })
 		err := b.checkHealth(ctx)
 		if err == nil {
 			b.pingOllamaRunner(ctx)
+			err = models.checkModel(ctx, b, b.fetchModels(ctx))
 		}
 		if ctx.Err() != nil {
 			return
@@ -303,7 +297,7 @@ func (b *Backend) runHealthChecks(ctx context.Context) {
 		}
 		b.driver.Update(func(now protocol.Time, host *core.Host) {
 			b.checkStart = 0
-			if failureCount >= checkFailureLimit {
+			if failureCount >= checkFailureLimit || errors.Is(err, errWrongModel) {
 				b.checkError = err
 				b.probeError = errStarting
 			} else if err == nil && b.checkError != nil {
@@ -311,12 +305,13 @@ func (b *Backend) runHealthChecks(ctx context.Context) {
 				b.wakeProbes()
 			}
 			b.updateAvailability(now, host)
+			b.failHungCalls(now, host)
 		})
 	}
 }
 
 func (b *Backend) checkHealth(ctx context.Context) error {
-	for _, path := range []string{"/health", "/v1/models"} {
+	for _, path := range []string{"/health", modelsPath} {
 		result, err := b.client.fetchReply(ctx, message{path: path}, checkTimeout)
 		switch {
 		case errors.Is(err, context.DeadlineExceeded), result.status == http.StatusOK:
@@ -328,51 +323,4 @@ func (b *Backend) checkHealth(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// runProgressChecks reads the server's own signs of progress, once its silence has lasted for half of StallTimeout.
-func (b *Backend) runProgressChecks(ctx context.Context) {
-	var previous string
-	var loadStart time.Time
-	var absentAt protocol.Time
-	for sleep(ctx, min(b.config.HealthInterval, b.config.StallTimeout/4)) {
-		var isSilent, isWaiting, isLoaded bool
-		var checkedAt protocol.Time
-		b.driver.Update(func(now protocol.Time, _ *core.Host) {
-			isWaiting = len(b.calls) > 0 || b.probeStart != 0
-			isLoaded = b.lastOutput > max(b.busySince, absentAt)
-			checkedAt = now
-			isSilent = isWaiting && now.Sub(max(b.lastProgress, b.busySince)) >= b.config.StallTimeout/2
-		})
-		if !isWaiting {
-			loadStart = time.Time{}
-		}
-		if !isSilent {
-			previous = ""
-			continue
-		}
-		source := b.profile.Load().progress
-		var counters string
-		isAbsent := source == progressSlots && b.isLlamaCppReloading(ctx)
-		if !isAbsent { // /slots waits for the load.
-			counters = b.readCounters(ctx, source)
-		}
-		hasProgress := previous != "" && counters != "" && counters != previous
-		previous = counters
-		var hasMovingExpiry bool
-		if source == progressOllama {
-			isAbsent, hasMovingExpiry = b.readOllamaModelState(ctx)
-		}
-		if isAbsent {
-			absentAt = checkedAt
-		}
-		if isLoading := isAbsent || hasMovingExpiry && !isLoaded; !isLoading {
-			loadStart = time.Time{}
-		} else if loadStart.IsZero() {
-			loadStart = time.Now()
-		}
-		if hasProgress || !loadStart.IsZero() && time.Since(loadStart) < maxLoadTime {
-			b.driver.Update(func(now protocol.Time, _ *core.Host) { b.lastProgress = now })
-		}
-	}
 }

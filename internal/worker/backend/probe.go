@@ -67,11 +67,7 @@ func (b *Backend) mayStartProbe(now protocol.Time) bool {
 	if b.hasProbeSlot || now < b.nextProbe {
 		return false
 	}
-	usedSlots := 0
-	for c := range b.calls {
-		usedSlots += int(c.job.SlotCount)
-	}
-	return usedSlots < b.serverSlots
+	return b.countUsedSlots() < b.serverSlots
 }
 
 // isEngineIdle reports whether the counters prove that the server generates nothing for the worker's jobs. It is
@@ -190,6 +186,7 @@ func (b *Backend) sendProbe(ctx context.Context, probe message) ([]byte, error) 
 		err error
 	}
 	answers := make(chan answer, 2)
+	start := time.Now()
 	ctx, cancel := context.WithCancel(ctx)
 	var requests sync.WaitGroup
 	defer requests.Wait()
@@ -217,7 +214,10 @@ func (b *Backend) sendProbe(ctx context.Context, probe message) ([]byte, error) 
 	if first.status != http.StatusOK {
 		return nil, &failedProbe{probe.path, first.reply}
 	}
-	b.driver.Update(func(now protocol.Time, _ *core.Host) { b.recordOutput(now) })
+	b.driver.Update(func(now protocol.Time, _ *core.Host) {
+		b.lastProgress, b.lastOutput = now, now
+		b.lastServedStart = max(b.lastServedStart, now.Add(-time.Since(start)))
+	})
 	return first.body, nil
 }
 

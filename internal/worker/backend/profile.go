@@ -21,7 +21,7 @@ import (
 const (
 	maxTokensField           = "max_tokens"
 	maxCompletionTokensField = "max_completion_tokens"
-	// probePrompt keeps a real model generating until its token limit.
+	// probePrompt keeps most models generating until their token limit, even without ignore_eos.
 	probePrompt = "Count from 1 to 1000."
 	// maxQuotedBytes bounds the part of a failed probe's response that is logged.
 	maxQuotedBytes = 300
@@ -36,6 +36,7 @@ type profile struct {
 	acceptsPriority          bool
 	acceptsStreamOptions     bool
 	acceptsCacheSalt         bool
+	acceptsIgnoreEOS         bool
 	// hasEventUsage says that continuous_usage_stats puts the usage of its choice into each event.
 	hasEventUsage bool
 	// isLlamaCpp says that responses have llama.cpp's timings. That server reports the usage of only one
@@ -43,7 +44,9 @@ type profile struct {
 	isLlamaCpp bool
 	// hasLlamaCppProperties says that the server has llama.cpp's /props, as it does even without /slots.
 	hasLlamaCppProperties bool
-	progress              progressSource
+	// hasOllamaFingerprint identifies Ollama even behind a proxy that hides /api/ps.
+	hasOllamaFingerprint bool
+	progress             progressSource
 	// addsBOSToken is the result of checkBOSToken, and false on any server but llama.cpp.
 	addsBOSToken bool
 	// samplingDefaults is the JSON object of llama.cpp's values for the fields that a request omits, or "".
@@ -102,6 +105,9 @@ func (b *Backend) buildProbe(p *profile, maxTokens int, extra probeFields) messa
 	fields.setPrompt(p.endpoint, probePrompt)
 	if p.endpoint != protocol.EndpointEmbeddings {
 		fields[p.getLimitField(p.endpoint)] = maxTokens
+	}
+	if p.acceptsIgnoreEOS && maxTokens > 1 {
+		fields["ignore_eos"] = true // A measurement needs outputs that last.
 	}
 	maps.Copy(fields, extra)
 	body, _ := encodeJSON(fields) // Strings, numbers and booleans always encode.
@@ -171,10 +177,12 @@ func (b *Backend) learnProfile(ctx context.Context) (*profile, error) {
 			return nil, err
 		}
 	}
-	if p.isLlamaCpp {
-		if err := b.checkSpeculation(ctx, p); err != nil {
+	if p.endpoint != protocol.EndpointEmbeddings && b.config.MeasureCancelDelay {
+		_, err = b.sendProbe(ctx, b.buildProbe(p, 1, probeFields{"ignore_eos": true}))
+		if err != nil && !isInvalidProbe(err) {
 			return nil, err
 		}
+		p.acceptsIgnoreEOS = err == nil
 	}
 	b.learnProgressSource(ctx, p)
 	if p.progress == progressNone {
@@ -184,14 +192,7 @@ func (b *Backend) learnProfile(ctx context.Context) (*profile, error) {
 		p.addsBOSToken = b.checkBOSToken(ctx)
 		p.samplingDefaults = b.fetchGenerationSettings(ctx).Get("params").Raw
 	}
-	if !p.usesLlamaCppServer() && p.progress != progressOllama { // Those two ignore the field.
-		_, err = b.sendProbe(ctx, b.buildProbe(p, 1, probeFields{cacheSaltField: "probe"}))
-		if err != nil && !isInvalidProbe(err) {
-			return nil, err
-		}
-		p.acceptsCacheSalt = err == nil
-	}
-	return p, nil
+	return p, b.checkCacheIsolation(ctx, p)
 }
 
 // fetchGenerationSettings returns llama.cpp's default_generation_settings, or an empty result.
@@ -230,6 +231,7 @@ func (b *Backend) findValidProbe(ctx context.Context) (*profile, error) {
 		}
 		p.probeTime = max(time.Since(start), time.Millisecond)
 		p.isLlamaCpp = d.timings.Get("predicted_n").Exists()
+		p.hasOllamaFingerprint = gjson.Get(d.object, "system_fingerprint").Str == "fp_ollama"
 		if readCount(d.usage, "completion_tokens") <= 1 {
 			return p, nil
 		}

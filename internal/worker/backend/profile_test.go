@@ -38,7 +38,7 @@ func TestRefusedFieldsAreLearnedAgainAfterARestart(t *testing.T) {
 		},
 	}), 1, 0)
 	result, _ := f.runChat(`{"priority":-1,"max_completion_tokens":3}`)
-	require.JSONEq(t, `{"cache_salt":"tenant-0","max_tokens":3}`,
+	require.JSONEq(t, `{`+f.formatSaltField()+`,"max_tokens":3}`,
 		gjson.GetBytes(result.Body, "body").Raw)
 
 	isDown.Store(true)
@@ -47,7 +47,7 @@ func TestRefusedFieldsAreLearnedAgainAfterARestart(t *testing.T) {
 	isDown.Store(false)
 	f.waitForHealth(protocol.WorkerHealthy)
 	result, _ = f.runChat(`{"priority":-1,"max_tokens":3}`)
-	require.JSONEq(t, `{"cache_salt":"tenant-0","priority":0,"max_completion_tokens":3}`,
+	require.JSONEq(t, `{`+f.formatSaltField()+`,"priority":0,"max_completion_tokens":3}`,
 		gjson.GetBytes(result.Body, "body").Raw)
 }
 
@@ -346,6 +346,6 @@ func TestServerThatRefusesPriorityWithA503IsLearned(t *testing.T) {
 		},
 	}), 1, 0)
 	result, _ := f.runChat(`{"priority":-1}`)
-	require.JSONEq(t, `{"cache_salt":"tenant-0"}`,
+	require.JSONEq(t, `{`+f.formatSaltField()+`}`,
 		gjson.GetBytes(result.Body, "body").Raw)
 }

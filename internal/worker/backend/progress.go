@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tidwall/gjson"
 
@@ -105,11 +106,85 @@ func (b *Backend) pingOllamaRunner(ctx context.Context) {
 
 // isLlamaCppReloading reports a load after --sleep-idle-seconds. That holds the lock of the server's queue, which
 // /props needs and /health does not. A hung engine blocks neither, and a stopped process both.
+// A deadlock can hold the same lock, so the server must have been asleep since its last output.
 func (b *Backend) isLlamaCppReloading(ctx context.Context) bool {
+	var hasSlept bool
+	b.driver.Update(func(protocol.Time, *core.Host) { hasSlept = b.asleepAt > b.lastOutput })
+	if !hasSlept {
+		return false
+	}
 	_, err := b.client.fetchReply(ctx, message{path: "/props"}, b.config.StallTimeout/2)
 	if !errors.Is(err, context.DeadlineExceeded) {
 		return false
 	}
 	result, err := b.client.fetchReply(ctx, message{path: "/health"}, b.config.StallTimeout)
 	return err == nil && result.status == http.StatusOK
+}
+
+// checkLlamaCppSleep sets asleepAt. /props does not wake the server.
+func (b *Backend) checkLlamaCppSleep(ctx context.Context) {
+	result, _ := b.client.fetchReply(ctx, message{path: "/props"}, b.config.StallTimeout/2)
+	if gjson.GetBytes(result.body, "is_sleeping").Bool() {
+		b.driver.Update(func(now protocol.Time, _ *core.Host) { b.asleepAt = now })
+	}
+}
+
+// runProgressChecks reads the server's own signs of progress, once its silence has lasted for half of StallTimeout.
+func (b *Backend) runProgressChecks(ctx context.Context) {
+	var previous string
+	var loadStart time.Time
+	var absentAt protocol.Time
+	for sleep(ctx, min(b.config.HealthInterval, b.config.StallTimeout/4)) {
+		var isSilent, isWaiting, isLoaded bool
+		var checkedAt protocol.Time
+		b.driver.Update(func(now protocol.Time, _ *core.Host) {
+			isWaiting = len(b.calls) > 0 || b.probeStart != 0
+			isLoaded = b.lastOutput > max(b.busySince, absentAt)
+			checkedAt = now
+			isSilent = isWaiting && now.Sub(max(b.lastProgress, b.busySince)) >= b.config.StallTimeout/2
+		})
+		source := b.profile.Load().progress
+		if !isWaiting {
+			loadStart = time.Time{}
+			if source == progressSlots {
+				b.checkLlamaCppSleep(ctx)
+			}
+		}
+		if !isSilent {
+			previous = ""
+			continue
+		}
+		var counters string
+		isAbsent := source == progressSlots && b.isLlamaCppReloading(ctx)
+		if !isAbsent { // /slots waits for the load.
+			counters = b.readCounters(ctx, source)
+		}
+		hasProgress := previous != "" && counters != "" && counters != previous
+		// llama.cpp's /slots is constant during a prompt, too.
+		isIdle := counters != "" && counters == previous && source.countsEveryToken() &&
+			!gjson.Get(counters, "#(is_processing==true)").Exists()
+		previous = counters
+		var hasMovingExpiry bool
+		if source == progressOllama {
+			isAbsent, hasMovingExpiry = b.readOllamaModelState(ctx)
+		}
+		if isAbsent {
+			absentAt = checkedAt
+		}
+		if isLoading := isAbsent || hasMovingExpiry && !isLoaded; !isLoading {
+			loadStart = time.Time{}
+		} else if loadStart.IsZero() {
+			loadStart = time.Now()
+		}
+		b.driver.Update(func(now protocol.Time, _ *core.Host) {
+			switch {
+			case hasProgress:
+				b.lastProgress, b.lastJobProgress = now, now
+			case !loadStart.IsZero() && time.Since(loadStart) < maxLoadTime:
+				b.lastProgress = now
+			case isIdle:
+				b.engineIdleAt = checkedAt
+			}
+		})
+	}
 }

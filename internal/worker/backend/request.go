@@ -58,7 +58,7 @@ func (b *Backend) rewriteRequest(p *profile, c *call, body []byte) (request rewr
 		return request, err
 	}
 	fields.deleteFields("priority", "stream", "stream_options")
-	fields.separateCache(p, job.Tenant)
+	b.separateCache(&fields, p, job.Tenant)
 	if job.Size.MaxTokens != 0 {
 		// llama.cpp prefers it to max_tokens, by which the guard sized the request.
 		fields.deleteFields("n_predict")

@@ -17,7 +17,6 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 func TestLlamaServerThatDraftsFromOtherRequestsIsRefused(t *testing.T) {
@@ -27,9 +26,7 @@ func TestLlamaServerThatDraftsFromOtherRequestsIsRefused(t *testing.T) {
 		"ngram-map-k": {"--spec-type", "ngram-map-k"}, "ngram-map-k4v": {"--spec-type", "ngram-map-k4v"},
 	} {
 		config, _ := startLlamaServer(t, arguments...)
-		b := newFixture(t, config, 2, time.Second).backend
-		require.Eventually(t, func() bool { return b.checkHealth(t.Context()) == nil }, time.Minute, 20*time.Millisecond)
-		require.ErrorContains(t, b.learnServer(t.Context()), name+" shows other tenants' prompts")
+		requireSharedCacheRefusal(t, config, name+" shows other tenants' prompts")
 	}
 }
 
@@ -50,10 +47,8 @@ func learnProxiedServer(t *testing.T, failureCount int64, arguments ...string) e
 		forwarder.ServeHTTP(writer, request)
 	}))
 	t.Cleanup(proxy.Close)
-	config.URL, config.MeasureCancelDelay = proxy.URL, false
-	b := newFixture(t, config, 2, time.Second).backend
-	require.Eventually(t, func() bool { return b.checkHealth(t.Context()) == nil }, time.Minute, 20*time.Millisecond)
-	return b.learnServer(t.Context())
+	config.URL = proxy.URL
+	return learnServer(t, config)
 }
 
 func TestLlamaServerIsServedWithoutACompletionRoute(t *testing.T) {
@@ -68,10 +63,8 @@ func TestTransientFailureDoesNotSkipTheSpeculationCheck(t *testing.T) {
 
 func TestSharedSpeculationIsRefusedWithoutACompletionRoute(t *testing.T) {
 	t.Parallel()
-	const reason = "a server with --spec-default is accepted"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		require.Error(t, learnProxiedServer(t, math.MaxInt64, "--spec-default"), reason)
-	})
+	require.ErrorIs(t, learnProxiedServer(t, math.MaxInt64, "--spec-default"), ErrRefused)
+	require.ErrorIs(t, learnProxiedServer(t, math.MaxInt64, "--no-slots"), ErrRefused, "nothing shows its speculation")
 }
 
 func startSpeculativeFixture(t *testing.T) *fixture {

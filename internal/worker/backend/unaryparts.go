@@ -74,7 +74,7 @@ func (u *unaryParts) runNextPart(exchange *httpclient.Exchange) bool {
 	completion := handler.buildCompletion(<-handler.ended)
 	b.driver.Update(func(now protocol.Time, _ *core.Host) {
 		if !completion.Failed {
-			b.recordOutput(now)
+			b.recordPart(now, c)
 		}
 		if c.isCancelled {
 			completion = b.describeFailure(c, net.ErrClosed, false)

@@ -14,7 +14,7 @@ type Worker struct {
 	Incarnation protocol.Incarnation
 	// Lease is the latest answer for Incarnation; LeasePending before the first.
 	Lease protocol.Lease
-	// Problem is the executor's reason while the worker is unavailable, or "".
+	// Problem is the executor's reason while the worker is unavailable or its capacity is unconfirmed, or "".
 	Problem string
 	// MeasuredTokenTime is the time between a sequence's tokens as the executor measured it at its start, or 0.
 	MeasuredTokenTime time.Duration

@@ -17,6 +17,7 @@ const STATE_COLORS = {
   stopping: "gray",
   recovering: "amber",
   avoided: "amber",
+  unconfirmed: "amber",
 };
 const MAX_NODE_CELLS = 2500;
 const MAX_NODE_ROWS = 50;

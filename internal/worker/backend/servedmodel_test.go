@@ -1,0 +1,77 @@
+package backend
+
+import (
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+func TestModelListIsChecked(t *testing.T) {
+	for name, test := range map[string]struct {
+		backendModel         string
+		lists                []string
+		refusesUnknownModels bool
+		isLastListWrongModel bool
+	}{
+		"listed":                {lists: []string{`{"id":"a"},{"id":"m","owned_by":"sglang"}`}},
+		"no list":               {backendModel: "x", lists: []string{``}},
+		"alias":                 {backendModel: "x", lists: []string{`{"id":"a","aliases":["a","x"]}`}},
+		"default tag":           {backendModel: "x", lists: []string{`{"id":"x:latest"}`}},
+		"adapter":               {backendModel: "base:x", lists: []string{`{"id":"base","owned_by":"sglang"}`}},
+		"public name only":      {lists: []string{`{"id":"a.gguf"}`, `{"id":"a.gguf"}`}},
+		"selected by name":      {backendModel: "x", lists: []string{`{"id":"*"}`}, refusesUnknownModels: true},
+		"another file":          {lists: []string{`{"id":"a.gguf"}`, `{"id":"b.gguf"}`}, isLastListWrongModel: true},
+		"replaced":              {lists: []string{`{"id":"m"}`, `{"id":"a"}`}, isLastListWrongModel: true},
+		"other --backend-model": {backendModel: "x", lists: []string{`{"id":"m"}`}, isLastListWrongModel: true},
+		"other model of SGLang": {lists: []string{`{"id":"a","owned_by":"sglang"}`}, isLastListWrongModel: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			config := startMock(t, nil, map[string]http.HandlerFunc{
+				probeRoute: func(writer http.ResponseWriter, request *http.Request) {
+					model := gjson.Get(readBody(request), "model").Str
+					if test.refusesUnknownModels {
+						writer.WriteHeader(http.StatusNotFound)
+					}
+					fmt.Fprintf(writer, `{"model":%q}`, model)
+				},
+			})
+			config.Model = test.backendModel
+			b := newFixture(t, config, 1, 0).backend
+			var checker modelChecker
+			for index, list := range test.lists {
+				err := checker.checkModel(t.Context(), b, gjson.Parse("["+list+"]"))
+				if test.isLastListWrongModel && index == len(test.lists)-1 {
+					require.ErrorIs(t, err, errWrongModel)
+				} else {
+					require.NoError(t, err)
+				}
+			}
+		})
+	}
+}
+
+func TestAnotherModelIsNotBilled(t *testing.T) {
+	server := &engine{release: make(chan struct{})}
+	var listedName atomic.Value
+	listedName.Store("m")
+	f := startFixture(t, startMock(t, server.serveJob, map[string]http.HandlerFunc{
+		modelsPath: func(writer http.ResponseWriter, _ *http.Request) {
+			fmt.Fprintf(writer, `{"data":[{"id":%q}]}`, listedName.Load())
+		},
+	}), 2, 0)
+	id := f.submitRequest(protocol.EndpointChatCompletions, `{}`)
+	listedName.Store("other")
+	result, _ := f.waitForResult(id)
+	require.Equal(t, protocol.CodeWorkerError, result.Outcome.Cause)
+	require.Contains(t, f.getProblem(), `expected "m" (--backend-model sets that), but /v1/models lists ["other"]`)
+	result, _ = f.runChat(`{}`)
+	require.Equal(t, protocol.JobRejected, result.State)
+	listedName.Store("m")
+	f.waitForHealth(protocol.WorkerHealthy)
+}
