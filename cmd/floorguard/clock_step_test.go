@@ -4,12 +4,15 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/oklog/ulid/v2"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/floorguard/floorguard/internal/cli/clusterfile"
 	"github.com/floorguard/floorguard/internal/guard/admin"
 	"github.com/floorguard/floorguard/internal/net/pki"
 )
@@ -28,6 +31,45 @@ func (c *testCluster) fetchTicket(requestID string) string {
 	return response.Header.Get("Floorguard-Ticket")
 }
 
+func (c *testCluster) setClockOffset(guard clusterfile.Node, offset time.Duration) {
+	require.EventuallyWithT(c, func(collect *assert.CollectT) {
+		statusCode, body := sendRequest(collect, http.DefaultClient, http.MethodPut, guard.OpsURL+"/fault", "",
+			"clock-offset="+offset.String())
+		require.Less(collect, statusCode, http.StatusMultipleChoices, body)
+	}, waitTimeout, pollInterval)
+}
+
+func TestRetryAfterARestartWithSteppedClocksGetsItsFirstTicket(t *testing.T) {
+	t.Parallel()
+	const step = 48 * time.Hour
+	c := startDev(t, t.TempDir(), "--gateways", "1", "--workers", "1")
+	c.requireSuccess("apply", "-f", writeFile(t, "settings: {request_timeout: 40s, request_id_retention: 40s}"))
+	requestIDs, tickets := []string{"key", ulid.Make().String()}, []string{}
+	for _, requestID := range requestIDs {
+		tickets = append(tickets, c.fetchTicket(requestID))
+	}
+
+	// No two guards run together until both have their offset.
+	guards := c.file.ListNodes(pki.RoleGuard)
+	c.stopGuards(guards)
+	c.startGuards(guards[:1])
+	c.setClockOffset(guards[0], step)
+	firstPID := c.file.FindNode(guards[0].Name).PID
+	require.NoError(t, syscall.Kill(firstPID, syscall.SIGSTOP))
+	c.startGuards(guards[1:2])
+	c.setClockOffset(guards[1], step)
+	require.NoError(t, syscall.Kill(firstPID, syscall.SIGCONT))
+	restartedAt := time.Now()
+	c.waitForStatus(func(status admin.Status) bool {
+		return time.Until(status.Time) > step/2 && time.Since(restartedAt) > 15*time.Second
+	})
+	c.waitForCompletionStatus(c.file.APIKeys["acme"], http.StatusOK)
+	for index, requestID := range requestIDs {
+		require.Equal(t, tickets[index], c.fetchTicket(requestID))
+	}
+	c.fetchTicket(ulid.Make().String())
+}
+
 func TestRetryAfterAStepOfAllClocksGetsItsFirstTicket(t *testing.T) {
 	t.Parallel()
 	for step, direction := range map[time.Duration]string{48 * time.Hour: "ahead of", -48 * time.Hour: "behind"} {
@@ -37,9 +79,7 @@ func TestRetryAfterAStepOfAllClocksGetsItsFirstTicket(t *testing.T) {
 			c.requireSuccess("apply", "-f", writeFile(t, "settings: {request_timeout: 40s, request_id_retention: 40s}"))
 			ticket := c.fetchTicket("key")
 			for _, guard := range c.file.ListNodes(pki.RoleGuard) {
-				statusCode, body := sendRequest(t, http.DefaultClient, http.MethodPut, guard.OpsURL+"/fault", "",
-					"clock-offset="+step.String())
-				require.Less(t, statusCode, http.StatusMultipleChoices, body)
+				c.setClockOffset(guard, step)
 			}
 			steppedAt := time.Now()
 			c.waitForStatus(func(status admin.Status) bool {

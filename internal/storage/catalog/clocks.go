@@ -16,7 +16,8 @@ const (
 	// periodsPerRetention bounds the list of periods. A reading counts for at most one period too long.
 	periodsPerRetention = 16
 	// minClockStep is the least advance of cluster time, beyond the leader's monotonic clock, that is a ClockStep.
-	minClockStep = time.Second
+	// It is well above an election, which must not extend request_timeout.
+	minClockStep = time.Minute
 	// maxClockSteps bounds the list while restarts follow each other within request_timeout.
 	maxClockSteps = 16
 )
