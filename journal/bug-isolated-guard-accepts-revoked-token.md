@@ -5,5 +5,5 @@
 - **Cause:** It checks the token against its own, stale catalog.
 - **Fix:** It serves the audit log only with a current catalog, for which it waits up to 3 s.
 - **Cost:** Without a control majority, `audit verify --cluster` reports the guards as unreachable. `--data-dir` still reads their disks.
-- **Open:** The status. A guard cannot tell a partition from a cluster without a majority, in which operators need the stale `status` to find the fault.
-- **Test:** `TestIsolatedGuardRefusesItsLogToARevokedToken`; `TestIsolatedGuardRefusesItsStatusToARevokedToken`, expected to fail.
+- **The status** needs an [operator certificate](admin-checks.md) without a majority.
+- **Test:** `TestIsolatedGuardRefusesItsLogToARevokedToken`; `TestIsolatedGuardRefusesItsStatusToARevokedToken`.

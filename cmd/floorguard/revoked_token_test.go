@@ -73,7 +73,10 @@ func TestStatusWithoutAMajorityNeedsAnOperatorCertificateOfTheCluster(t *testing
 	foreignDirectory := t.TempDir()
 	authority, err := pki.NewAuthority("foreign")
 	require.NoError(t, err)
-	require.NoError(t, authority.Issue(foreignDirectory, pki.Identity{Role: pki.RoleOperator, Name: "operator"}, time.Hour))
+	require.NoError(
+		t,
+		authority.Issue(foreignDirectory, pki.Identity{Role: pki.RoleOperator, Name: "operator"}, time.Hour),
+	)
 	c.requireFailure("--role operator", "status", "--operator-credentials", foreignDirectory)
 
 	c.requireSuccess("cert", "issue", "--role", "operator", "--name", "operator")

@@ -97,7 +97,12 @@ func (x *exchange) route() *apiError {
 	case name == "/v1/contracts":
 		return x.serveMethod(isGet, "GET, HEAD", query, (*exchange).serveContracts)
 	case name == "/v1/usage":
-		return x.serveMethod(isGet, "GET, HEAD", query, func(x *exchange) *apiError { return x.submitQuery(lifecycle.KindUsage) })
+		return x.serveMethod(
+			isGet,
+			"GET, HEAD",
+			query,
+			func(x *exchange) *apiError { return x.submitQuery(lifecycle.KindUsage) },
+		)
 	case strings.HasPrefix(name, modelsPrefix):
 		return x.serveMethod(
 			isGet,
