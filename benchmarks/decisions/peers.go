@@ -146,4 +146,7 @@ func (g *gateway) GetOutputRoom(*lifecycle.Request) int { return math.MaxInt }
 
 func (*gateway) GetMaxChunkBytes(*lifecycle.Request) int { return 0 }
 
+// ReadResultStore is never called, because the catalog has no shared store.
+func (*gateway) ReadResultStore(lifecycle.StoreRead) {}
+
 func (g *gateway) Deliver(*lifecycle.Request, []byte) {}

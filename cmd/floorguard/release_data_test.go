@@ -284,6 +284,10 @@ func (c *releaseCluster) start() {
 		workerArguments = append(workerArguments, "--name", "worker-1", "--result-retention", "876000h",
 			"--data-dir", filepath.Join(c.dataDirectory, "worker"))
 	}
+	// A recording's file has no owner in its name, because each run has a new cluster ID.
+	if paths, _ := filepath.Glob(filepath.Join(c.dataDirectory, "worker", "unfetched-results")); len(paths) > 0 {
+		workerArguments = append(workerArguments, "--import-results", paths[0])
+	}
 	startNode("worker", "worker", workerArguments...)
 	startNode("learner", "learner", "--listen", learner, "--data-dir", filepath.Join(c.dataDirectory, "learner"))
 	startNode("guard", "guard-1", "--listen", guard, "--admin-listen", admin, "--learners", learner,

@@ -87,7 +87,7 @@ func newWorkerCommand() *cobra.Command {
 		&config.Limits.ResultRetention,
 		"result-retention",
 		config.Limits.ResultRetention,
-		"how long results are kept for retries and lookups",
+		"least time for which results are kept for retries and lookups",
 	)
 	flags.IntVar(
 		&config.Limits.ResultCacheBytes,
@@ -104,8 +104,10 @@ func newWorkerCommand() *cobra.Command {
 	flags.IntVar(&config.Limits.MaxUnfetchedBytes, "max-unfetched-bytes", config.Limits.MaxUnfetchedBytes,
 		"size limit of the results that no client has received; near it, the tenants with the most are refused")
 	flags.StringVar(&config.DataDirectory, "data-dir", "",
-		"`directory` that keeps unfetched results across a restart; without it, or if the worker is drained, "+
-			"a shutdown waits for their clients")
+		"`directory` that stores unfetched results, unless the cluster has a result_store; "+
+			"without either, a shutdown waits for their clients")
+	flags.StringVar(&config.ImportedResults, "import-results", "",
+		"`file` in which release 0.3.0 saved this cluster's results; the worker serves them, and leaves the file unchanged")
 	serviceTime := flags.Float64(
 		"service-time-ms",
 		config.Simulator.ServiceTime.Seconds()*1000,

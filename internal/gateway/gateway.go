@@ -169,6 +169,7 @@ type gateway struct {
 	endpoint transport.Endpoint
 	server   httpserver.Server
 	metrics  *metrics
+	stores   sharedStores
 	loop     *eventloop.Loop
 	// flushing is the output that the current round writes.
 	flushing flushList
@@ -216,6 +217,7 @@ func Run(ctx context.Context, config Config) error {
 		config.Ops.HandleFault(g.setFault)
 	}
 	g.goroutines.Go(func() { g.loop.Run(peers, g.finishRound) })
+	go g.sweepStores() // A hung mount can block it.
 	// A proxy without health checks tries another gateway if its connection is refused, but not after an error response.
 	wait.Until(ctx, maxListenDelay, pollInterval, func() bool { return g.checkReadiness() == nil })
 	if g.listener, err = g.openListener(peers); err != nil {
@@ -262,9 +264,6 @@ func (g *gateway) openListener(ctx context.Context) (net.Listener, error) {
 
 // stopAccepting returns once every accepted connection is counted.
 func (g *gateway) stopAccepting() {
-	g.lock()
-	g.machine.HandleListenerClose()
-	g.unlock()
 	g.server.Drain()
 	g.server.CloseListener(g.listener)
 	g.acceptor.Wait()

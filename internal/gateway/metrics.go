@@ -18,11 +18,12 @@ const (
 )
 
 type metrics struct {
-	responses        *prometheus.CounterVec
-	successes        prometheus.Counter
-	disconnects      prometheus.Counter
-	admissionSeconds prometheus.Histogram
-	hopSeconds       *prometheus.HistogramVec
+	responses         *prometheus.CounterVec
+	successes         prometheus.Counter
+	disconnects       prometheus.Counter
+	resultStoreErrors prometheus.Counter
+	admissionSeconds  prometheus.Histogram
+	hopSeconds        *prometheus.HistogramVec
 }
 
 func (m *metrics) countResponse(code string) {
@@ -129,6 +130,9 @@ func registerMetrics(g *gateway) *metrics {
 		responses:  responses,
 		hopSeconds: newHopHistograms(factory),
 		successes:  responses.WithLabelValues(successLabel),
+		resultStoreErrors: factory.NewCounter(prometheus.CounterOpts{
+			Name: metricPrefix + "result_store_errors_total", Help: "Failed operations on the shared result store.",
+		}),
 		disconnects: factory.NewCounter(
 			prometheus.CounterOpts{
 				Name: metricPrefix + "disconnects_total",

@@ -129,11 +129,6 @@ func (g *gateway) readGuardFrames(guard *lifecycle.Guard, conn *transport.Conn) 
 				g.machine.Guards.HandleCatalog(now, guard, &change, frame == protocol.FrameCatalogSnapshot)
 				g.view.Store(g.view.Load().withCatalog(g.machine.GetCatalog(), g.memory))
 			}
-		case protocol.FrameDialRequest:
-			var request protocol.DialRequest
-			if err = codec.Decode(payload, &request); err == nil {
-				g.machine.Workers.HandleDialRequest(now, &request)
-			}
 		default: // a frame of a later release
 		}
 		return err

@@ -25,20 +25,15 @@ const (
 // agent runs the state machines under one mutex. The event loop reads the frames, runs the
 // timers and writes the output, so a simulated request costs no goroutine or channel operation.
 type agent struct {
-	takeover takeoverState
+	stores resultStores
 
 	config       *Config
 	endpoint     *transport.Endpoint
 	epoch        time.Time
 	heartbeatDue chan struct{}
 	loop         *eventloop.Loop
-	// files is fixed at the start, because the credentials can be replaced later.
-	files resultFiles
 	// discoveredGuards are the listed guards that are not in Config.Guards. A stored slice is never modified.
 	discoveredGuards atomic.Pointer[[]string]
-	// wasDrained is set if shutDown has seen a drain. Restored guards can grant a lease without the drain before they
-	// raise the epoch. Only shutDown and then leaveEpoch use it.
-	wasDrained bool
 	// flushing and flushingGuards hold the connections to gateways and to guards that the current round writes to.
 	flushing, flushingGuards []*transport.Conn
 
@@ -51,18 +46,16 @@ type agent struct {
 	unflushed  []*peer
 	lastLeases time.Time
 	gateways   map[*peer]struct{}
-	// leasesResumedAt is the time of the first Leases after a gap, and lastGatewayAt that of the last with HasGateway.
-	leasesResumedAt, lastGatewayAt time.Time
-	commits                        commitTracker
-	// guard is the connection that carries the heartbeats, or nil.
-	guard     *peer
-	retention retentionClock
+	commits    commitTracker
+	// wasDrained is set if a shutdown has seen a drain. Restored guards can grant a lease without the drain before they
+	// raise the epoch.
+	wasDrained bool
+	retention  retentionClock
 }
 
 func newAgent(config *Config, loop *eventloop.Loop) *agent {
 	return &agent{
 		config:       config,
-		files:        newResultFiles(config),
 		epoch:        time.Now(),
 		heartbeatDue: make(chan struct{}, 1),
 		loop:         loop,
@@ -147,8 +140,8 @@ func (a *agent) runTimersLocked(now protocol.Time) protocol.Time {
 		}
 	}
 	a.extendRetentionLocked(now)
-	a.requestAvailabilityLocked(now)
 	a.host.Advance(now)
+	a.startStoreOperationsLocked()
 	deadline := min(a.host.GetNextDeadline(), now.Add(maxTimerInterval))
 	if a.simulator != nil {
 		deadline = min(deadline, a.simulator.GetNextDeadline())
@@ -199,11 +192,10 @@ func (a *agent) serveConn(conn *transport.Conn) {
 	p.session = core.NewSession(p)
 	p.session.GetBacklog = p.getBacklog
 	if conn.Peer.Role == pki.RoleGateway {
-		a.loadResultsDuringTakeover()
 		a.Update(func(protocol.Time, *core.Host) { a.gateways[p] = struct{}{} })
 	}
 	defer a.Update(func(protocol.Time, *core.Host) {
-		p.session.Close()
+		a.host.CloseSession(p.session)
 		delete(a.gateways, p)
 	})
 	_ = conn.Serve(func(frame protocol.Frame, payload []byte) error {
@@ -217,15 +209,10 @@ func (a *agent) serveConn(conn *transport.Conn) {
 
 func (p *peer) handleFrame(frame protocol.Frame, payload []byte) error {
 	host, role := p.agent.host, p.conn.Peer.Role
-	if frame == protocol.FrameDispatch {
-		p.agent.announceResults()
-	}
 	now := p.agent.lock()
 	defer p.agent.unlock()
-	if role == pki.RoleGateway && frame == protocol.FrameAvailability {
-		return p.agent.handleAvailabilityLocked(now, p, payload)
-	}
 	if role == pki.RoleGateway {
+		p.agent.retention.lastGatewayFrameAt = now
 		return host.HandleGatewayFrame(now, p.session, frame, payload)
 	}
 	if role != pki.RoleGuard || frame != protocol.FrameStop {

@@ -43,8 +43,11 @@ type Config struct {
 	// ExecutionLog, unless empty, is the file that receives the execution record, which the checker needs.
 	// It is off because the file grows with every request; set it for a checked run (journal/switches.md).
 	ExecutionLog string
-	// DataDirectory keeps unfetched results across a graceful restart. If it is empty, a shutdown waits for their clients.
+	// DataDirectory is the result store, unless the cluster has a shared one. Without either, results are only in
+	// memory, and a shutdown waits for their clients.
 	DataDirectory string
+	// ImportedResults, unless empty, is a file in which release 0.3.0 saved results of this cluster.
+	ImportedResults string
 	// ShutdownTimeout bounds how long a graceful shutdown waits for open jobs, and for readers that lose no result.
 	ShutdownTimeout time.Duration
 	// CoalesceInterval is the time between the event loop's rounds under load; 0 disables pacing.

@@ -9,11 +9,11 @@ import (
 // Handover is the error with which Run ends for a new epoch. It holds all the state that the next Run of the
 // process keeps, and wraps a *transport.NewEpochError.
 type Handover struct {
-	newEpoch  transport.NewEpochError
-	isDrained bool
-	// Each list is empty if it is in Config.DataDirectory, and once the next Run has taken it.
-	results        []core.UnfetchedResult
-	fetchedResults []core.FetchedResult
+	newEpoch      transport.NewEpochError
+	isDrained     bool
+	storeLocation string
+	// Each list is empty once the next Run has taken it.
+	results, fetchedResults []core.StoredResult
 }
 
 func (h *Handover) Error() string { return h.newEpoch.Error() }
@@ -21,33 +21,17 @@ func (h *Handover) Unwrap() error { return &h.newEpoch }
 
 // leaveEpoch keeps the results for the next Run. Their bills may have survived, and no new ticket has their IDs.
 func (a *agent) leaveEpoch() *Handover {
-	handover := &Handover{isDrained: a.wasDrained || a.isDrained()}
+	handover := &Handover{}
 	handover.newEpoch.DiscoveredGuards = a.config.DiscoveredGuards
 	if listed := a.discoveredGuards.Load(); listed != nil {
 		handover.newEpoch.DiscoveredGuards = *listed
 	}
-	a.takeover.disableLoading()
-	a.keepUnfetchedResults(handover)
-	handover.fetchedResults = a.saveFetchedResults()
-	return handover
-}
-
-func (a *agent) keepUnfetchedResults(handover *Handover) {
-	if a.config.DataDirectory != "" {
-		err := a.saveResults()
-		if err == nil {
-			if err := a.takeover.removeLoadedFiles(); err != nil {
-				a.config.Logger.Error("cannot remove the saved results", "error", err)
-			}
-			handover.newEpoch.IsRestartRequired = handover.isDrained
-			return
-		}
-		a.config.Logger.Error("cannot save the unfetched results", "error", err)
-	}
 	a.Update(func(now protocol.Time, host *core.Host) {
-		handover.results = host.ListUnfetchedResults(now)
-		handover.newEpoch.IsRestartRequired = host.HasUnfetchedResult()
+		handover.isDrained, handover.storeLocation = a.isDrainedLocked(), host.GetResultStore()
+		handover.results, handover.fetchedResults = host.ListUnfetchedResults(), host.ListFetchedResults(now)
+		handover.newEpoch.IsRestartRequired = handover.isDrained || a.mustServeResultsLocked()
 	})
+	return handover
 }
 
 // applyHandover takes the state of the previous Run, if there was one. The hosted workers must exist.
@@ -56,12 +40,18 @@ func (a *agent) applyHandover() {
 	if handover == nil {
 		return
 	}
-	for _, worker := range a.host.GetWorkers() {
-		worker.Lease.IsDrained = handover.isDrained // A signal can precede the first lease.
-	}
-	for index := range handover.results {
-		a.host.RestoreResult(&handover.results[index])
-	}
-	a.Update(func(now protocol.Time, host *core.Host) { host.RestoreFetchedResults(now, handover.fetchedResults) })
+	a.Update(func(now protocol.Time, host *core.Host) {
+		for _, worker := range host.GetWorkers() {
+			worker.Lease.IsDrained = handover.isDrained // A signal can precede the first lease.
+		}
+		a.wasDrained = handover.isDrained && a.config.ResumesShutdown
+		host.SetResultStore(now, handover.storeLocation)
+		for _, result := range handover.results {
+			host.RestoreResult(now, result)
+		}
+		for _, result := range handover.fetchedResults {
+			host.RestoreFetchedResult(now, result)
+		}
+	})
 	handover.results, handover.fetchedResults = nil, nil
 }

@@ -2,7 +2,6 @@ package worker
 
 import (
 	"context"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -125,21 +124,19 @@ func TestFetchedResultOutlivesANewEpoch(t *testing.T) {
 		var chunk protocol.Chunk
 		readFrame(t, gateway, protocol.FrameChunk, &chunk)
 		require.Equal(t, expected, string(chunk.Data), "DataDirectory %q", directory)
-		paths, listErr := listPaths(newResultFiles(&config).fetched)
-		require.NoError(t, listErr)
-		require.Empty(t, paths)
+		require.Empty(t, listResultFiles(directory))
 	}
 }
 
 func TestDrainOutlivesANewEpochUntilTheFirstLease(t *testing.T) {
 	t.Parallel()
 	guards := startFakeGuards(t, 1)
-	resultPath, terminate, exited := startDrainedWorker(t, guards)
+	directory, terminate, exited := startDrainedWorker(t, guards)
 	defer terminate()
 	guards.updateState(func() { guards.silent[0] = true })
 	guards.lineage.RaiseEpoch(2)
 	config := newTestConfig(guards.addresses, guards.authority.Issue(pki.RoleWorker, "w"))
-	config.DataDirectory = filepath.Dir(resultPath)
+	config.DataDirectory = directory
 	require.ErrorAs(t, <-exited, &config.Handover)
 
 	terminated, cancel := context.WithCancel(t.Context())

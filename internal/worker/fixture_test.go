@@ -39,9 +39,9 @@ type fakeGuards struct {
 	// isDrained is Lease.IsDrained of every worker, and answerCount counts the Leases frames.
 	isDrained      bool
 	answerCount    int
-	hasGateway     bool // Leases.HasGateway
-	hasSilentShard bool // Leases.SilentShards has shard 0
-	isNameInUse    bool // Every answer is LeaseNameInUse.
+	hasGateway     bool   // Leases.HasGateway
+	hasSilentShard bool   // Leases.SilentShards has shard 0
+	resultStore    string // Leases.ResultStore
 }
 
 func newEndpoint(authority *pkitest.Authority, role pki.Role) *transport.Endpoint {
@@ -101,7 +101,7 @@ func (g *fakeGuards) serveConn(index int, conn *transport.Conn) {
 			if g.silent[index] {
 				return
 			}
-			leases := protocol.Leases{Process: heartbeats.Process, HasGateway: g.hasGateway}
+			leases := protocol.Leases{Process: heartbeats.Process, HasGateway: g.hasGateway, ResultStore: g.resultStore}
 			if g.hasSilentShard {
 				leases.SilentShards = []protocol.ShardID{0}
 			}
@@ -112,9 +112,6 @@ func (g *fakeGuards) serveConn(index int, conn *transport.Conn) {
 						heartbeat.Registration = known.Registration
 					}
 					g.workers[heartbeat.Incarnation], lease.State = heartbeat, protocol.LeaseGranted
-				}
-				if g.isNameInUse {
-					lease.State = protocol.LeaseNameInUse
 				}
 				lease.IsDrained = g.isDrained
 				leases.Workers = append(leases.Workers, lease)
@@ -206,9 +203,6 @@ func (w *runningWorker) isReady() bool {
 func readFrame(t *testing.T, conn *transport.Conn, expected protocol.Frame, message codec.Codable) {
 	t.Helper()
 	frame, payload, err := conn.Read()
-	for err == nil && frame == protocol.FrameAvailabilityRequest {
-		frame, payload, err = conn.Read()
-	}
 	require.NoError(t, err)
 	require.Equal(t, expected, frame)
 	require.NoError(t, codec.Decode(bytes.Clone(payload), message))

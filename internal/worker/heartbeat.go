@@ -209,10 +209,9 @@ func (s *heartbeatSender) setOutcomeConn(conn *transport.Conn) {
 	}
 	s.outcomeConn = conn
 	s.agent.Update(func(_ protocol.Time, host *core.Host) {
-		host.GuardSession, s.agent.guard = nil, nil
+		host.GuardSession = nil
 		if conn != nil {
-			s.agent.guard = &peer{agent: s.agent, conn: conn}
-			host.GuardSession = core.NewSession(s.agent.guard)
+			host.GuardSession = core.NewSession(&peer{agent: s.agent, conn: conn})
 		}
 	})
 }
@@ -222,7 +221,6 @@ func (a *agent) handleLeases(payload []byte) error {
 	if err := codec.Decode(payload, &leases); err != nil {
 		return err
 	}
-	a.loadResultsAfterTakeover(leases.Workers)
 	for _, executor := range a.backends {
 		executor.SetCacheSecret(leases.CacheSecret)
 	}
@@ -233,6 +231,7 @@ func (a *agent) handleLeases(payload []byte) error {
 		host.ObserveLeaseClock(now, leases.Elapsed)
 		host.HandleLeases(now, leases.Workers)
 		a.recordLeasesLocked(now, &leases)
+		a.applyStoreSettingsLocked(now, &leases)
 		after, lostCount = a.checkReadinessLocked(), host.Counters.LostRegistrations-lostCount
 	})
 	if lostCount > 0 {

@@ -82,7 +82,8 @@ func (a *agent) Collect(metrics chan<- prometheus.Metric) {
 	a.mutex.Lock()
 	counters := a.host.Counters
 	cacheBytes := a.host.GetCacheBytes()
-	unfetchedBytes := a.host.GetUnfetchedBytes() + a.host.GetLegacyBytes()
+	unfetchedBytes := a.host.GetUnfetchedBytes()
+	unstoredCount, storeErrorCount := a.host.CountUnstoredResults(), a.stores.errorCount
 	workers := a.host.GetWorkers()
 	for _, worker := range workers {
 		usedSlots += worker.GetUsedSlots()
@@ -111,6 +112,8 @@ func (a *agent) Collect(metrics chan<- prometheus.Metric) {
 	addGauge("queued_jobs", "Jobs that wait for a slot.", queued)
 	addGauge("result_cache_bytes", "Size of the result cache.", cacheBytes)
 	addGauge("unfetched_result_bytes", "Size of the results that wait for a client.", unfetchedBytes)
+	addGauge("unstored_results", "Results that wait to be written to the result store.", unstoredCount)
+	addCounter("result_store_errors_total", "Failed operations on the result store.", storeErrorCount)
 	addCounter("jobs_started_total", "Jobs given to the executor.", counters.Started)
 	addCounter("jobs_rejected_total", "Dispatched jobs that ended without starting.", counters.Rejected)
 	addCounter("results_replayed_total", "Finished results that a gateway asked for.", counters.Replayed)

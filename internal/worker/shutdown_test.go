@@ -2,6 +2,10 @@ package worker
 
 import (
 	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,18 +13,18 @@ import (
 
 	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
+	"github.com/floorguard/floorguard/internal/storage/resultstore"
 	"github.com/floorguard/floorguard/internal/worker/core"
 	"github.com/floorguard/floorguard/internal/worker/workertest"
 )
 
 // startDrainedWorker returns a worker that has one unfetched result, and no connection to a gateway.
-func startDrainedWorker(t *testing.T, guards *fakeGuards) (resultPath string, terminate func(), exited chan error) {
+func startDrainedWorker(t *testing.T, guards *fakeGuards) (directory string, terminate func(), exited chan error) {
 	guards.updateState(func() { guards.isDrained = true })
 	return startWorkerWithResult(t, guards)
 }
 
-func startWorkerWithResult(t *testing.T, guards *fakeGuards) (resultPath string, terminate func(), exited chan error) {
+func startWorkerWithResult(t *testing.T, guards *fakeGuards) (directory string, terminate func(), exited chan error) {
 	config := newTestConfig(guards.addresses, guards.authority.Issue(pki.RoleWorker, "w"))
 	config.DataDirectory = t.TempDir()
 	ctx, terminate := context.WithCancel(t.Context())
@@ -31,25 +35,42 @@ func startWorkerWithResult(t *testing.T, guards *fakeGuards) (resultPath string,
 	gateway.Send(protocol.FrameDispatch, workertest.NewDispatch(hosted.Incarnation, 1, `{}`))
 	require.NotEmpty(t, readResult(t, gateway).Body)
 	gateway.Close()
-	return newResultFiles(&config).unfetched, terminate, exited
+	return config.DataDirectory, terminate, exited
 }
 
-func requireOneResultFile(t *testing.T, prefix string) {
-	paths, err := listPaths(prefix)
-	require.NoError(t, err)
-	require.Len(t, paths, 1)
+// listResultFiles returns the unfetched results in a data directory.
+func listResultFiles(directory string) []string {
+	paths, _ := filepath.Glob(filepath.Join(directory, "results-1", "*", "*[0-9a-f]", "[0-9]*", "*[0-9]"))
+	return slices.DeleteFunc(paths, func(path string) bool { return strings.Contains(path, "-cache") })
 }
 
-func TestDrainedWorkerLeavesItsResultsToItsNextProcessInAFullStop(t *testing.T) {
-	resultPath, terminate, exited := startDrainedWorker(t, startFakeGuards(t, 1))
+func requireOneResultFile(t *testing.T, directory string) {
+	require.Len(t, listResultFiles(directory), 1)
+}
+
+func TestDrainedWorkerExitsAtOnceWithASharedStore(t *testing.T) {
+	t.Parallel()
+	guards, shared := startFakeGuards(t, 1), t.TempDir()
+	directory, terminate, exited := startDrainedWorker(t, guards)
+	guards.updateState(func() { guards.resultStore = resultstore.FormatDirectoryURL(shared) })
 	terminate()
-	select {
-	case err := <-exited:
-		require.NoError(t, err)
-	case <-time.After(5 * time.Second):
-		t.Fatal("the worker waits for gateways that have stopped")
-	}
-	requireOneResultFile(t, resultPath)
+	require.NoError(t, <-exited)
+	require.Empty(t, listResultFiles(directory))
+	store := resultstore.New(guards.resultStore, resultstore.GetClusterOwner(guards.authority.Issue(pki.RoleWorker, "w").GetClusterID()))
+	_, err := store.Read(t.Context(), resultstore.Name{Ticket: 1}, 0, 1)
+	require.NoError(t, err)
+}
+
+func TestStoppingWorkerWaitsThroughAnOutageOfTheSharedStore(t *testing.T) {
+	t.Parallel()
+	guards, shared := startFakeGuards(t, 1), filepath.Join(t.TempDir(), "unmounted")
+	directory, terminate, exited := startWorkerWithResult(t, guards)
+	guards.updateState(func() { guards.resultStore = resultstore.FormatDirectoryURL(shared) })
+	terminate()
+	require.Never(t, func() bool { return len(exited) > 0 }, 2*commitTimeout, shutdownPollInterval)
+	requireOneResultFile(t, directory)
+	require.NoError(t, os.Mkdir(shared, 0o700))
+	require.NoError(t, <-exited)
 }
 
 func TestDrainedWorkerWaitsThroughAnOutageDuringAScaleDown(t *testing.T) {
@@ -58,19 +79,18 @@ func TestDrainedWorkerWaitsThroughAnOutageDuringAScaleDown(t *testing.T) {
 		t.Run(string(role), func(t *testing.T) {
 			t.Parallel()
 			guards := startFakeGuards(t, 1)
-			resultPath, terminate, exited := startDrainedWorker(t, guards)
+			directory, terminate, exited := startDrainedWorker(t, guards)
 			guards.updateState(func() { guards.hasGateway, guards.silent[0] = role == pki.RoleGateway, role == pki.RoleGuard })
 			terminate()
 			require.Eventually(t, func() bool {
-				paths, _ := listPaths(resultPath)
-				return len(paths) > 0
+				return len(listResultFiles(directory)) > 0
 			}, testTimeout, time.Millisecond)
 			if role == pki.RoleGateway {
 				guards.updateState(func() { guards.answerCount = 0 })
 				guards.waitUntil("leases with a gateway", func() bool { return guards.answerCount >= 4 })
 				guards.updateState(func() { guards.hasGateway = false })
 			}
-			require.Never(t, func() bool { return len(exited) > 0 }, 2*fullStopTimeout, shutdownPollInterval)
+			require.Never(t, func() bool { return len(exited) > 0 }, 4*time.Second, shutdownPollInterval)
 			guards.updateState(func() { guards.silent[0] = false })
 			guards.lineage.RaiseEpoch(2) // It ends Run.
 			require.Error(t, <-exited)
@@ -81,11 +101,11 @@ func TestDrainedWorkerWaitsThroughAnOutageDuringAScaleDown(t *testing.T) {
 func TestStoppingWorkerOutlastsTheSessionOfACompletion(t *testing.T) {
 	t.Parallel()
 	guards, start := startFakeGuards(t, 1), time.Now()
-	resultPath, terminate, exited := startWorkerWithResult(t, guards)
+	directory, terminate, exited := startWorkerWithResult(t, guards)
 	terminate()
 	require.NoError(t, <-exited)
 	require.Greater(t, time.Since(start), 2*protocol.SessionTimeout)
-	requireOneResultFile(t, resultPath)
+	requireOneResultFile(t, directory)
 }
 
 func TestStoppingWorkerWaitsForACommitThroughAGuardOutage(t *testing.T) {
@@ -94,37 +114,38 @@ func TestStoppingWorkerWaitsForACommitThroughAGuardOutage(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			guards := startFakeGuards(t, 1)
-			resultPath, terminate, exited := startWorkerWithResult(t, guards)
+			directory, terminate, exited := startWorkerWithResult(t, guards)
 			guards.updateState(func() { guards.silent[0], guards.hasSilentShard = !isShardOutage, isShardOutage })
 			terminate()
 			require.Never(t, func() bool { return len(exited) > 0 }, 4*commitTimeout, shutdownPollInterval)
 			require.Eventually(t, func() bool {
-				paths, _ := listPaths(resultPath)
-				return len(paths) > 0
+				return len(listResultFiles(directory)) > 0
 			}, testTimeout, time.Millisecond, "the results are saved before the wait")
 			guards.updateState(func() { guards.silent[0], guards.hasSilentShard = false, false })
 			require.NoError(t, <-exited)
-			requireOneResultFile(t, resultPath)
+			requireOneResultFile(t, directory)
 		})
 	}
 }
 
-func TestWaitForClientsEndsAfterTheOutageTimeout(t *testing.T) {
-	a, ended := loadAgent(t, t.TempDir(), "cluster", "w"), make(chan bool, 1)
-	result := newSavedResult("body")
-	a.host.RestoreResult(&result)
-	go func() { ended <- a.waitForClients(t.Context(), false, func() bool { return true }) }()
-	require.Never(t, func() bool { return len(ended) > 0 }, 5*maxTimerInterval, shutdownPollInterval)
+func TestShutdownEndsAfterTheOutageTimeout(t *testing.T) {
+	a, ended := openAgent(t, newClusterConfig(t, "", "cluster", "w")), make(chan bool, 1)
+	a.restoreResult(newResult("body"))
+	a.host.GetWorkers()[0].Lease.Health = protocol.WorkerStopping
+	go func() {
+		a.shutDown(t.Context())
+		ended <- true
+	}()
+	require.Never(t, func() bool { return len(ended) > 0 }, 3*shutdownIdleTime, shutdownPollInterval)
 	require.Eventually(t, func() bool {
-		a.Update(func(protocol.Time, *core.Host) { a.extendRetentionLocked(a.retention.checkedAt.Add(time.Minute)) })
+		a.Update(func(protocol.Time, *core.Host) { a.extendRetentionLocked(a.retention.tickAt.Add(time.Minute)) })
 		return len(ended) > 0
 	}, testTimeout, shutdownPollInterval)
-	require.True(t, <-ended)
 	require.GreaterOrEqual(t, a.retention.outageTime, a.config.ShutdownTimeout)
 }
 
 func TestSilentShardDelaysNoCommitOfAnotherShard(t *testing.T) {
-	a := loadAgent(t, t.TempDir(), "cluster", "w")
+	a := openAgent(t, newClusterConfig(t, "", "cluster", "w"))
 	tracker := &a.commits
 	now := protocol.Time(1)
 	recordLeasesFor := func(duration time.Duration, silentShards ...protocol.ShardID) {
@@ -152,38 +173,17 @@ func TestSilentShardDelaysNoCommitOfAnotherShard(t *testing.T) {
 	}
 }
 
-func TestStoppingWorkerWaitsForItsDrainStateWhileClientsCanFetch(t *testing.T) {
+// The worker cannot tell this from a stop of the whole cluster, so it exits. Its next process serves the result.
+func TestIsolatedWorkerThatMissesItsDrainKeepsItsResult(t *testing.T) {
 	t.Parallel()
 	guards := startFakeGuards(t, 1)
-	resultPath, terminate, exited := startWorkerWithResult(t, guards)
-	gateway := guards.dialWorker(pki.RoleGateway, guards.waitForWorker("w", protocol.WorkerHealthy).Registration.Address)
-	go func() {
-		for frame, _, err := gateway.Read(); err == nil; frame, _, err = gateway.Read() {
-			if frame == protocol.FrameAvailabilityRequest {
-				gateway.Send(protocol.FrameAvailability, &protocol.Availability{HasAllShards: true})
-			}
-		}
-	}()
-	time.Sleep(3 * commitTimeout) // Until then, the wait for the completion's commit would keep the worker running too.
-	guards.updateState(func() { guards.silent[0] = true })
+	directory, terminate, exited := startWorkerWithResult(t, guards)
+	time.Sleep(3 * commitTimeout) // Until then, the wait for the completion's commit would keep the worker running.
+	guards.updateState(func() { guards.silent[0], guards.isDrained = true, true })
 	terminate()
-	require.Never(t, func() bool { return len(exited) > 0 }, 3*withdrawalTimeout, shutdownPollInterval)
-	gateway.Close() // The loss of one link does not show that the cluster has stopped.
-	require.Never(t, func() bool { return len(exited) > 0 }, 3*availabilityTimeout, shutdownPollInterval)
-	guards.updateState(func() { guards.silent[0] = false })
 	require.NoError(t, <-exited)
-	requireOneResultFile(t, resultPath)
-}
-
-func TestIsolatedWorkerWaitsForItsDrainState(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "the drained worker has exited", func(t *testing.T) {
-		guards := startFakeGuards(t, 1)
-		_, terminate, exited := startWorkerWithResult(t, guards)
-		time.Sleep(3 * commitTimeout) // Until then, the wait for the completion's commit would keep the worker running too.
-		guards.updateState(func() { guards.silent[0], guards.isDrained = true, true })
-		terminate()
-		hasExited := func() bool { return len(exited) > 0 }
-		require.Never(t, hasExited, testTimeout, shutdownPollInterval, "the drained worker has exited")
-	})
+	config := newTestConfig(nil, guards.authority.Issue(pki.RoleWorker, "w"))
+	config.DataDirectory = directory
+	chunk := readOutput(openAgent(t, &config), func(read *protocol.Read) { read.Tenant, read.Window = 0, 0 })
+	require.Contains(t, string(chunk.Data), "choices")
 }

@@ -58,8 +58,7 @@ func Run(ctx context.Context, config Config) error {
 	start := func(run func(context.Context)) { group.Go(func() error { run(serving); return nil }) }
 
 	a := newAgent(&config, loop)
-	defer a.takeover.releaseLock()
-	if err := a.loadResults(); err != nil {
+	if err := a.openResultStores(serving); err != nil {
 		return err
 	}
 	if config.Backend.URL == "" {
@@ -91,9 +90,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	start(func(ctx context.Context) { loop.Run(ctx, a.finishRound) })
 	start(a.runHeartbeats)
-	start(a.pollPredecessorResults)
-	start(a.expireLegacyResults)
-	start(a.runLegacyKeyExchange)
+	start(a.maintainStores)
 	start(func(ctx context.Context) {
 		a.endpoint.Serve(ctx, listener, transport.Server{Roles: []pki.Role{pki.RoleGateway, pki.RoleGuard},
 			HandleConn: a.serveConn})
@@ -118,9 +115,13 @@ func Run(ctx context.Context, config Config) error {
 	hasEpochEnded := a.endpoint.Lineage.HasEpochEnded()
 	stopServing()
 	err = group.Wait()
-	if hasEpochEnded {
-		return cmp.Or(err, error(a.leaveEpoch()))
+	a.stores.goroutines.Wait()
+	if hasEpochEnded && err == nil {
+		handover := a.leaveEpoch()
+		if err = handover; ctx.Err() == nil || handover.newEpoch.IsRestartRequired {
+			return err
+		}
 	}
-	a.saveFetchedResults()
+	a.saveFetchedResults(context.WithoutCancel(ctx))
 	return err
 }

@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/guard/admin"
 	"github.com/floorguard/floorguard/internal/net/ops"
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 // exitTime is several times what a worker needs to exit if it waits for nothing.
@@ -49,10 +49,11 @@ func TestFullStopKeepsTheResultsOfADrainedWorker(t *testing.T) {
 	require.NoError(t, err)
 	defer client.Close()
 	require.NoError(t, client.SetWorkerDrained(t.Context(), worker, true, true))
-	for _, node := range []string{first, second, worker} {
-		require.NoError(t, c.SignalNode(node, syscall.SIGTERM))
-		require.Eventually(t, func() bool { return !c.IsNodeRunning(node) }, waitTimeout, 20*time.Millisecond, node)
-	}
+	require.NoError(t, c.StopNode(first, waitTimeout))
+	require.NoError(t, c.StopNode(second, waitTimeout))
+	require.NoError(t, c.SignalNode(worker, syscall.SIGTERM))
+	require.Never(t, func() bool { return !c.IsNodeRunning(worker) }, exitTime, 20*time.Millisecond)
+	require.NoError(t, c.KillNode(worker))
 	require.NoError(t, c.RestartNode(worker))
 	require.NoError(t, c.RestartNode(second))
 	require.Eventually(t, func() bool {
@@ -118,16 +119,27 @@ func TestRetryGetsAFetchedResultAfterAGracefulRestart(t *testing.T) {
 }
 
 func TestUndrainedWorkerThatNeverReturnsServesItsResults(t *testing.T) {
-	knownbug.ExpectFailure(t, "result_unavailable", func(t *testing.T) {
-		c := startCluster(t, 1, 5)
-		c.submitAsync(newEmbeddings(assured, "async", 1))
-		require.NoError(t, c.SignalNode(worker, syscall.SIGTERM))
-		for deadline := time.Now().Add(waitTimeout); c.IsNodeRunning(worker) && time.Now().Before(deadline); {
-			time.Sleep(20 * time.Millisecond)
-		}
+	c := startCluster(t, 1, 5)
+	c.setResultStore("file://" + t.TempDir())
+	c.submitAsync(newEmbeddings(assured, "async", 1))
+	require.NoError(t, c.StopNode(worker, waitTimeout))
+	c.requireResult("async", 1)
+}
+
+// Nothing can serve a result from the disk of a machine that is gone.
+func TestResultInTheDirectoryOfAWorkerThatNeverReturnsIsCredited(t *testing.T) {
+	c := startCluster(t, 1, 5, "--result-retention=5s")
+	c.submitAsync(newEmbeddings(assured, "async", 1))
+	require.NoError(t, c.StopNode(worker, waitTimeout))
+	require.Eventually(t, func() bool {
 		lookup := c.send(newLookup(second, assured, "async"), nil)
-		require.True(t, lookup.get("response").Exists(), lookup.get("response_error.code").Str)
-	})
+		if lookup.get("response_error.code").Str == "result_unavailable" {
+			return false
+		}
+		assert.Equal(t, "result_lost", lookup.get("response_error.code").Str, lookup)
+		return true
+	}, waitTimeout, 100*time.Millisecond)
+	c.requireUsage(0, 1)
 }
 
 func TestDrainedWorkerWaitsThroughARestartOfAllGateways(t *testing.T) {
@@ -137,9 +149,7 @@ func TestDrainedWorkerWaitsThroughARestartOfAllGateways(t *testing.T) {
 
 func TestDrainedWorkerWaitsThroughALongOutageOfAllGateways(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "result_unavailable", func(t *testing.T) {
-		requireServedAfterGatewayDowntime(t, waitTimeout)
-	})
+	requireServedAfterGatewayDowntime(t, waitTimeout)
 }
 
 func requireServedAfterGatewayDowntime(t *testing.T, gatewayDowntime time.Duration) {

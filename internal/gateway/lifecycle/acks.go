@@ -87,6 +87,8 @@ func (w *WorkerClient) announceDeparture(request *Request) {
 		w.links.flushAcks(call.link)
 		w.output.SendToWorker(call.link, protocol.FrameDetach,
 			&protocol.Detach{Handle: call.handle, KeepsReplies: true, Reason: request.stop})
+	} else if request.abandoned && call.handle != 0 && call.assignment != 0 {
+		w.output.SendToWorker(call.link, protocol.FrameDetach, &protocol.Detach{Handle: call.handle, AwaitsRetry: true})
 	}
 }
 

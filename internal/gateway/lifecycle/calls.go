@@ -33,8 +33,6 @@ type WorkerClient struct {
 	predialVersion   uint64
 	// hasFailed has the models with a failure report, and no protocol.ReportReached since.
 	hasFailed map[modelKey]bool
-	// isListenerClosed follows Machine.HandleListenerClose.
-	isListenerClosed bool
 
 	// The messages are reused, so that they are not allocated for each request.
 	dispatch protocol.Dispatch
@@ -75,10 +73,15 @@ type call struct {
 	hasReport     bool
 	report        protocol.Report
 	reading       reading
+	store         storeFetch
 	// lastReceivedAt is the uptime at which a fetch last received a frame.
 	// isWrongWorker says that another process answered.
 	lastReceivedAt time.Duration
 	isWrongWorker  bool
+}
+
+func (c *call) hasReportedCompletion() bool {
+	return c.hasReport && c.report.Kind == protocol.ReportFinished && c.report.Outcome.Cause == protocol.CodeNone
 }
 
 func (c *call) isPending() bool { return c.retryAt != 0 }
@@ -149,8 +152,9 @@ func (w *WorkerClient) startCall(request *Request) {
 		w.retryCall(request, 0)
 		return
 	case worker == nil && isFetch: // The catalog lists a worker until its request IDs have expired.
-		request.IsOutputUnavailable = w.catalog.IsSuccessorUnknown(id)
-		w.machine.finishRequest(request, EndAnswered)
+		w.finishFetch(request, w.catalog.IsSuccessorUnknown(id))
+		return
+	case isFetch && w.bypassSilentWorker(request, worker):
 		return
 	case isFetch || !w.catalog.IsWorkerLost(id):
 		isBulk := !isFetch && len(request.Body) >= bulkBytes && request.Status.Class == protocol.BestEffort

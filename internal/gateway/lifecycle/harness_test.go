@@ -30,6 +30,8 @@ type sentBatch struct {
 // catalog and acknowledge batches; each test supplies the Updates and the workers' replies.
 type harness struct {
 	*Machine
+	storeReads []StoreRead
+
 	t      *testing.T
 	time   time.Duration
 	inbox  []func()
@@ -378,6 +380,8 @@ func (h *harness) GetOutputRoom(*Request) int {
 }
 
 func (h *harness) GetMaxChunkBytes(*Request) int { return 0 }
+
+func (h *harness) ReadResultStore(read StoreRead) { h.storeReads = append(h.storeReads, read) }
 
 func (h *harness) Deliver(_ *Request, data []byte) { h.stream = append(h.stream, data...) }
 

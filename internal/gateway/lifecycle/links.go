@@ -69,8 +69,6 @@ func (w *WorkerClient) HandleWorkerFrame(
 		if link.connected {
 			w.output.SendToWorker(link, protocol.FramePong, &protocol.Ping{})
 		}
-	case protocol.FrameAvailabilityRequest:
-		w.answerAvailabilityRequest(now, link)
 	case protocol.FrameStorageFull:
 		var full protocol.StorageFull
 		err = codec.Decode(payload, &full)

@@ -80,6 +80,8 @@ type Output interface {
 	// Deliver passes the next part of a stream, or of a completed response that is longer than
 	// protocol.OutputBlockBytes. Request.StreamedBytes does not yet count it.
 	Deliver(*Request, []byte)
+	// ReadResultStore answers through HandleStoreRead.
+	ReadResultStore(StoreRead)
 	// Finish is the last call for a request, made exactly once.
 	Finish(*Request)
 }
@@ -101,8 +103,8 @@ type Machine struct {
 	Guards  GuardClient
 	Workers WorkerClient
 
-	nextFlush, nextExpiry, nextLinkTick, nextRenewal time.Duration
-	hasPendingItems                                  bool
+	nextFlush, nextExpiry, nextLinkTick time.Duration
+	hasPendingItems                     bool
 	// stopping is set by Stop, and refusesRequests also by RefuseRequests.
 	stopping, refusesRequests bool
 

@@ -376,7 +376,6 @@ func (m *Machine) tickRequests() {
 	}
 	m.nextExpiry = m.now + expiryInterval
 	m.expireUnheldKeys()
-	m.renewRetentions()
 	for _, s := range m.sessions {
 		for request := s.first; request != nil && m.now-request.ReceivedAt-holdGrace > m.catalog.Settings.RequestTimeout; {
 			expired := request

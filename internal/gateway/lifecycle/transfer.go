@@ -110,7 +110,6 @@ func (w *WorkerClient) sendRead(request *Request) {
 		IsFirst:   !request.hasRead,
 		Recipient: request.getRecipient(),
 		MaxBytes:  maxBytes,
-		SentAt:    w.clock.Now(w.now),
 
 		IsOriginalWorker: original != nil && original.Incarnation == call.incarnation,
 		PromptTokens:     request.Status.Outcome.PromptTokens,
@@ -159,10 +158,6 @@ func (w *WorkerClient) handleReadAnswer(request *Request, chunk *protocol.Chunk)
 		w.unlinkCall(request)
 		w.retryCall(request, silentRedialDelay)
 		return
-	case chunk.Kind == protocol.ChunkExpired && request.phase == phaseFetching &&
-		w.catalog.MayHaveRemoteResults(request.Status.Worker):
-		w.failFetch(request)
-		return
 	case chunk.Kind != protocol.ChunkRead:
 		call.outputExpired = true
 	case !request.isStreamed() && chunk.Offset == 0 && chunk.RemainingBytes == 0:
@@ -176,9 +171,12 @@ func (w *WorkerClient) handleReadAnswer(request *Request, chunk *protocol.Chunk)
 		call.reading.hasGap = call.reading.hasGap || request.StreamedBytes < chunk.Offset+uint64(len(chunk.Data))
 		request.HasOutput = request.phase == phaseFetching && request.StreamedBytes == request.OutputBytes
 	}
-	if request.phase == phaseFetching && (request.HasOutput || call.outputExpired) {
+	switch {
+	case request.phase == phaseFetching && request.HasOutput:
 		w.machine.finishRequest(request, EndAnswered)
-	} else {
+	case request.phase == phaseFetching && call.outputExpired:
+		w.finishFetch(request, false)
+	default:
 		w.queueRead(request)
 	}
 }
@@ -242,7 +240,7 @@ func (r *Request) isRepeatable() bool { return !r.Attempt.GeneratedID && r.Strea
 func (w *WorkerClient) handleFetchFailure(request *Request, retryDelay time.Duration) {
 	worker := w.catalog.FindWorkerOrSuccessor(request.Status.Worker)
 	if worker != nil && worker.Liveness == catalog.Lost && request.isRepeatable() {
-		w.failFetch(request)
+		w.finishFetch(request, true)
 	} else {
 		w.retryCall(request, retryDelay)
 	}
@@ -253,15 +251,16 @@ func isLostWithoutShutdown(worker *catalog.Worker) bool {
 	return worker != nil && worker.Liveness == catalog.Lost && worker.Health != protocol.WorkerStopping
 }
 
-func (w *WorkerClient) failFetch(request *Request) {
-	request.IsOutputUnavailable = true
-	w.machine.finishRequest(request, EndAnswered)
-}
-
 // tickFetch ends a fetch whose worker has been silent for too long.
 // Waiting for the client or for a busy link is no silence.
 func (w *WorkerClient) tickFetch(request *Request) {
-	call := &request.call
+	call, worker := &request.call, w.catalog.FindWorkerOrSuccessor(request.Status.Worker)
+	if call.store.isActive {
+		w.tickStoreFetch(request)
+		return
+	} else if w.bypassSilentWorker(request, worker) {
+		return
+	}
 	if call.handle != 0 && !call.isWrongWorker {
 		call.lastReceivedAt = max(call.lastReceivedAt, call.link.lastReceivedAt)
 	}
@@ -269,12 +268,11 @@ func (w *WorkerClient) tickFetch(request *Request) {
 	if request.isRepeatable() {
 		timeout = repeatableFetchTimeout
 	}
-	if request.isRepeatable() && request.Kind != KindExecute ||
-		isLostWithoutShutdown(w.catalog.FindWorkerOrSuccessor(request.Status.Worker)) {
+	if request.isRepeatable() && request.Kind != KindExecute || isLostWithoutShutdown(worker) {
 		timeout = lookupFetchTimeout
 	}
 	if w.uptime-call.lastReceivedAt >= timeout {
-		w.failFetch(request)
+		w.finishFetch(request, true)
 	} else {
 		w.tickCall(request)
 	}

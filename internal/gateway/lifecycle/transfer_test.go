@@ -105,7 +105,6 @@ func TestDispatchAndReadHaveTheWindowOfTheTicket(t *testing.T) {
 	h.update(request, completedOnWorker1)
 	require.Equal(t, protocol.Window(100), h.getLastDispatch().Window)
 	require.Equal(t, protocol.Window(100), h.reads[0].Window)
-	require.InDelta(t, int64(h.clock.Now(h.time)), int64(h.reads[0].SentAt), 1e5)
 }
 
 func TestTenantsTakeTurnsOnALink(t *testing.T) {
@@ -289,35 +288,6 @@ func TestFetchFollowsARestartedWorker(t *testing.T) {
 	require.Equal(t, "worker-c", link.Address)
 	require.Equal(t, successor.Incarnation, h.answerRead(link, []byte("answer")).Worker)
 	require.Equal(t, "answer", string(request.Response))
-}
-
-func TestReplacementAtAnotherAddressCannotExpireAResult(t *testing.T) {
-	for name, test := range map[string]struct {
-		addressSuffix string
-		elapsed       time.Duration
-		isUnavailable bool
-	}{
-		"same address":        {"", 0, false},
-		"another address":     {"-new", time.Minute, true},
-		"after the retention": {"-new", 2 * time.Minute, false},
-	} {
-		h := newHarness(t, 1, RouteAuto)
-		previous := h.state.GetWorker(1)
-		for id := protocol.WorkerID(3); id <= 4; id++ { // The second registration keeps the address of the first.
-			successor := newWorker(id, h.state.GetWorker(1).Address+test.addressSuffix)
-			successor.ResultRetention = time.Minute
-			successor.Succeed(previous, h.state.Elapsed, 0)
-			previous = &successor
-		}
-		h.publish(catalog.Change{Elapsed: h.state.Elapsed + test.elapsed,
-			LastWorkerID: 4, Workers: []catalog.Worker{*previous}, RemovedWorkers: []protocol.WorkerID{1}})
-		request := h.startFetch(newRequest(assuredTenant))
-		link := h.connectWorker()
-		require.False(t, h.reads[0].IsOriginalWorker, name)
-		h.Workers.HandleChunk(h.time, link, &protocol.Chunk{Handle: h.reads[0].Handle, Kind: protocol.ChunkExpired})
-		require.Len(t, h.finished, 1, name)
-		require.Equal(t, test.isUnavailable, request.IsOutputUnavailable, name)
-	}
 }
 
 func TestReadMarksTheWorkerThatRanTheTicket(t *testing.T) {

@@ -93,6 +93,12 @@ func (l *Leader) HandleHeartbeats(heartbeats *protocol.Heartbeats) *protocol.Lea
 		Process: heartbeats.Process,
 		Elapsed: l.catalog.Elapsed,
 		Workers: make([]protocol.Lease, len(heartbeats.Workers)),
+
+		AreKeysSuspended:   l.catalog.Restore.Suspension.CoversAPIKeys(),
+		OldestResultWindow: l.catalog.GetOldestResultWindow(),
+	}
+	if store := l.catalog.GetResultStore(); store != catalog.LocalResultStore {
+		leases.ResultStore = store
 	}
 	for _, shard := range l.catalog.Shards {
 		if report, found := l.reports[shard.ID]; !found || l.catalog.Elapsed-report.receivedAt > reportTimeout {

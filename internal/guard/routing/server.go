@@ -2,7 +2,6 @@ package routing
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,7 +22,7 @@ var allowedFrames = map[pki.Role][]protocol.Frame{
 		protocol.FrameUnsubscribe,
 		protocol.FrameGatewayRegistration,
 	},
-	pki.RoleWorker: {protocol.FrameHeartbeats, protocol.FramePing, protocol.FrameStopReply, protocol.FrameDialRequest},
+	pki.RoleWorker: {protocol.FrameHeartbeats, protocol.FramePing, protocol.FrameStopReply},
 	pki.RoleGuard: {
 		protocol.FrameRaft,
 		protocol.FrameRelayed,
@@ -204,18 +203,6 @@ func (s *Server[C]) hasGateway() bool {
 	})
 }
 
-// forwardDialRequest selects a random gateway, so that a worker's repeated requests find one that reaches it.
-func (s *Server[C]) forwardDialRequest(request *protocol.DialRequest) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	gateways := slices.DeleteFunc(slices.Clone(s.leaderWatchers), func(watcher *Connection[C]) bool {
-		return watcher.peer.Role != pki.RoleGateway
-	})
-	if len(gateways) > 0 {
-		gateways[rand.N(len(gateways))].conn.Send(protocol.FrameDialRequest, request)
-	}
-}
-
 // RouteLeases is Router.RouteLeases, and sets leases.HasGateway.
 func (s *Server[C]) RouteLeases(via protocol.MemberID, leases *protocol.Leases) {
 	leases.HasGateway = s.hasGateway()
@@ -265,8 +252,6 @@ func (s *Server[C]) HandleFrame(from *Connection[C], frame protocol.Frame, paylo
 	case frame == protocol.FrameRedirectRequest:
 		from.client.replyRoute.Store(from)
 		return HandleMessage(payload, s.process.EnqueueRedirectRequest)
-	case frame == protocol.FrameDialRequest:
-		return HandleMessage(payload, s.forwardDialRequest)
 	case from.client != nil:
 		if from.client.replyRoute.Load() != from {
 			from.client.replyRoute.Store(from)

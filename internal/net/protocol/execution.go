@@ -201,12 +201,14 @@ type Detach struct {
 	KeepsReplies bool
 	// Reason, with KeepsReplies, is that of the gateway's Release. The worker applies it if no Stop follows.
 	Reason StopReason
+	// AwaitsRetry says only that the client has left, and that its job continues for a retry. The replies continue too.
+	AwaitsRetry bool
 }
 
 // Code implements codec.Codable.
 func (d *Detach) Code(c *codec.Coder) {
 	codec.Uint(c, &d.Handle)
-	codec.Flags(c, &d.KeepsReplies)
+	codec.Flags(c, &d.KeepsReplies, &d.AwaitsRetry)
 	codec.Uint(c, &d.Reason)
 }
 

@@ -45,9 +45,6 @@ const (
 	FrameRedirectRequest // RedirectRequest
 	FrameRedirectReply   // RedirectReply
 
-	FrameAvailabilityRequest // empty: from a worker to a gateway
-	FrameAvailability        // Availability
-	FrameDialRequest         // DialRequest
 )
 
 // GuardList tells a worker the cluster's current guards.
@@ -243,7 +240,7 @@ type Registration struct {
 	// each sequence. CancelDelay is then that of the other jobs, and a stream's prompt can be cancelled too.
 	// It is an upper estimate of the time for each output token.
 	UnaryTokenTime time.Duration
-	// ResultRetention is how long the worker keeps an unfetched result.
+	// ResultRetention is the least time for which the worker keeps an unfetched result.
 	ResultRetention time.Duration
 }
 
@@ -285,6 +282,12 @@ type Leases struct {
 	SilentShards []ShardID
 	// CacheSecret is that of the guard to which the worker is connected.
 	CacheSecret CacheSecret
+	// AreKeysSuspended says that a restore has suspended the API keys.
+	AreKeysSuspended bool
+	// ResultStore is the URL of the shared result store, or "".
+	ResultStore string
+	// OldestResultWindow is the window before which no client can ask for a result.
+	OldestResultWindow Window
 }
 
 // Code implements codec.Codable.
@@ -292,7 +295,9 @@ func (l *Leases) Code(c *codec.Coder) {
 	codec.Fixed64(c, &l.Process)
 	codec.Duration(c, &l.Elapsed)
 	codec.Slice(c, &l.Workers)
-	codec.Flags(c, &l.HasGateway)
+	codec.Flags(c, &l.HasGateway, &l.AreKeysSuspended)
+	codec.String(c, &l.ResultStore)
+	codec.Int(c, &l.OldestResultWindow)
 	codec.SliceFunc(c, &l.SilentShards, codec.Uint[ShardID])
 	l.CacheSecret.Code(c)
 }

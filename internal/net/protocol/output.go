@@ -20,7 +20,7 @@ const OutputBlockBytes = 64 << 10
 const MaxReadInterval = 128 * time.Minute
 
 // Read (gateway to worker) asks for a ticket's output from Offset to the end of that block.
-// The worker answers each Read at once, with one Chunk.
+// The worker answers each Read with one Chunk: at once, unless it looks for the output in its data directory.
 type Read struct {
 	Handle uint64
 	Worker Incarnation // of the hosted worker that should have the output
@@ -40,8 +40,6 @@ type Read struct {
 	MaxBytes uint64
 	// PromptTokens and CompletionTokens are those of the committed outcome, or 0 for an open ticket.
 	PromptTokens, CompletionTokens uint32
-	// SentAt is the gateway's cluster time, which relates Window to the worker's wall clock.
-	SentAt Time
 }
 
 // Code implements codec.Codable.
@@ -58,7 +56,6 @@ func (r *Read) Code(c *codec.Coder) {
 	codec.Uint(c, &r.MaxBytes)
 	codec.Uint(c, &r.PromptTokens)
 	codec.Uint(c, &r.CompletionTokens)
-	codec.Int(c, &r.SentAt)
 }
 
 // LargeBodyBytes is the request size from which a worker announces the start of a job with an empty ChunkPushed, so
@@ -78,7 +75,7 @@ const (
 	// ChunkExpired says that the worker does not have the output, and never will.
 	ChunkExpired
 	// ChunkWrongWorker says that this process has neither the output nor that incarnation, is about to exit, or
-	// may still get the output from another process.
+	// cannot read its data directory.
 	ChunkWrongWorker
 )
 
@@ -121,8 +118,7 @@ type Ack struct {
 	Recipient uint64
 	// IsFetched says that the whole output was written to a client, or that no client can ask for it.
 	IsFetched bool
-	// HasRead ends the reading that a Read with IsFirst began. Without IsFetched it restarts the output's retention,
-	// also if Recipient is 0, which names no reader.
+	// HasRead ends the reading that a Read with IsFirst began. Without IsFetched it restarts the output's retention.
 	HasRead bool
 	// IsCommitted says that the ticket's outcome is committed, which IsFetched also implies.
 	IsCommitted bool
@@ -180,38 +176,3 @@ func (s *StorageFull) Code(c *codec.Coder) {
 	codec.String(c, &s.Model)
 	codec.SliceFunc(c, &s.Tenants, codec.Uint[TenantID])
 }
-
-// Availability (gateway to worker) lists the shards whose results a client could now fetch through the gateway.
-type Availability struct {
-	Shards       []ShardID
-	HasAllShards bool
-	// Exclusions are the results on Shards that no client could fetch. It has no duplicates.
-	Exclusions []TenantShard
-}
-
-// Code implements codec.Codable.
-func (a *Availability) Code(c *codec.Coder) {
-	codec.SliceFunc(c, &a.Shards, codec.Uint[ShardID])
-	codec.Flags(c, &a.HasAllShards)
-	codec.Slice(c, &a.Exclusions)
-}
-
-// TenantShard identifies the results of one tenant on one shard.
-type TenantShard struct {
-	Tenant TenantID
-	Shard  ShardID
-}
-
-// Code implements codec.Codable.
-func (t *TenantShard) Code(c *codec.Coder) {
-	codec.Uint(c, &t.Tenant)
-	codec.Uint(c, &t.Shard)
-}
-
-// DialRequest (worker to a guard, which passes it to one gateway) asks for a connection to the worker's Address.
-type DialRequest struct {
-	Address string
-}
-
-// Code implements codec.Codable.
-func (r *DialRequest) Code(c *codec.Coder) { codec.String(c, &r.Address) }

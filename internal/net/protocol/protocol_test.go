@@ -32,8 +32,6 @@ func newMessages() []codec.Codable {
 		new(protocol.ShardReport),
 		new(catalog.Change),
 		new(protocol.BodyBlock),
-		new(protocol.Availability),
-		new(protocol.DialRequest),
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
-// A change is always encoded in formatVersion. Version 10 adds Worker.RemotePredecessor.
+// A change is always encoded in formatVersion. Version 10 has a field of Worker that is now ignored.
 const (
 	firstFormatVersion     = 1
 	silencesFormatVersion  = 2

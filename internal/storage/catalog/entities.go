@@ -218,8 +218,6 @@ type Worker struct {
 	MissedSince time.Duration
 	// Predecessors, oldest first, are the earlier registrations of this name whose results the worker may have.
 	Predecessors []Predecessor
-	// RemotePredecessor is the last registration before the address changed, or zero. Its process may still run.
-	RemotePredecessor Predecessor
 }
 
 // CountsAsCapacity reports whether the worker's declared capacity backs reservations.
@@ -238,7 +236,7 @@ func (w *Worker) Code(c *codec.Coder) {
 	hasVersion4Predecessors := false
 	hasRetention := w.ResultRetention != 0 || len(w.Predecessors) > 0
 	hasPrefillTokenTime := w.PrefillTokenTime != 0
-	hasRemotePredecessor := w.RemotePredecessor.ID != 0
+	hasRemotePredecessor := false // only in format version 10
 	hasUnaryTokenTime := w.UnaryTokenTime != 0
 	codec.Flags(c, &w.Drained, &hasVersion4Predecessors, &hasPrefillTokenTime, &hasRetention, &hasRemotePredecessor,
 		&hasUnaryTokenTime)
@@ -257,8 +255,6 @@ func (w *Worker) Code(c *codec.Coder) {
 		codec.Slice(c, &w.Predecessors)
 	}
 	if hasRemotePredecessor {
-		w.RemotePredecessor.Code(c)
-	} else if c.IsDecoding() {
-		w.RemotePredecessor = Predecessor{}
+		new(Predecessor).Code(c)
 	}
 }

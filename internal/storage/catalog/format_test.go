@@ -46,7 +46,7 @@ var releasedChanges = []struct {
 	{
 		"0a00000000000000000000000001020000000000000000000000000000000000100001809c9c390000000000000000000000000000000000000000",
 		catalog.Change{
-			Workers: []catalog.Worker{{ID: 2, RemotePredecessor: catalog.Predecessor{ID: 1, ResultExpiry: time.Minute}}},
+			Workers: []catalog.Worker{{ID: 2}},
 		},
 	},
 }

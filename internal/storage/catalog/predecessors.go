@@ -88,10 +88,6 @@ func (w *Worker) Succeed(previous *Worker, elapsed, requestIDRetention time.Dura
 	}
 	w.Predecessors = append(w.Predecessors, Predecessor{ID: previous.ID, ResultExpiry: expiry})
 	w.Predecessors = w.Predecessors[max(len(w.Predecessors)-maxPredecessors, 0):]
-	w.RemotePredecessor = previous.RemotePredecessor
-	if w.Address != previous.Address {
-		w.RemotePredecessor = Predecessor{ID: previous.ID, ResultExpiry: expiry}
-	}
 }
 
 // FindWorkerOrSuccessor returns the worker with that ID, or the later registration that replaced it, or nil.
@@ -119,10 +115,4 @@ func (c *Catalog) IsSuccessorUnknown(id protocol.WorkerID) bool {
 		}
 	}
 	return false
-}
-
-// MayHaveRemoteResults reports whether a process at another address than the successor of id may retain its results.
-func (c *Catalog) MayHaveRemoteResults(id protocol.WorkerID) bool {
-	worker := c.FindWorkerOrSuccessor(id)
-	return worker != nil && id <= worker.RemotePredecessor.ID && c.Elapsed <= worker.RemotePredecessor.ResultExpiry
 }

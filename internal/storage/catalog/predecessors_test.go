@@ -75,24 +75,3 @@ func TestResultIsFoundAfterManyRegistrationsInALongOutage(t *testing.T) {
 	state.Elapsed += state.Settings.RequestIDRetention
 	require.False(t, state.IsSuccessorUnknown(1))
 }
-
-// buildReplacedWorker returns the catalog after worker 1 was succeeded by 2, and that an hour later by 3, each at a
-// new address. lastHealth is that of worker 2.
-func buildReplacedWorker(lastHealth protocol.WorkerHealth) *catalog.Catalog {
-	workers := []catalog.Worker{{ID: 1, Health: protocol.WorkerStopping}, {ID: 2, Health: lastHealth}, {ID: 3}}
-	for index, address := range []string{"a", "b", "c"} {
-		workers[index].Registration = protocol.Registration{Address: address, ResultRetention: time.Minute}
-	}
-	workers[1].Succeed(&workers[0], 0, 24*time.Hour)
-	workers[2].Succeed(&workers[1], time.Hour, 24*time.Hour)
-	return &catalog.Catalog{Elapsed: time.Hour, Workers: workers[2:]}
-}
-
-// An outage may have paused the retention for the whole lifetime of worker 2.
-func TestStoppingRemoteWorkerMayHaveResultsThatAnOutageRetained(t *testing.T) {
-	state := buildReplacedWorker(protocol.WorkerStopping)
-	require.True(t, state.MayHaveRemoteResults(1))
-	require.True(t, state.MayHaveRemoteResults(2))
-	require.False(t, state.MayHaveRemoteResults(3))
-	require.True(t, buildReplacedWorker(protocol.WorkerHealthy).MayHaveRemoteResults(1), "worker 2 may be paused")
-}

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"gocloud.dev/blob"
@@ -34,6 +35,8 @@ const (
 	listPageSize  = 1000
 	// maxObjectBytes exceeds the largest --max-output-bytes with its trailers.
 	maxObjectBytes = 1<<30 + 1<<20
+	// MaxSweepInterval is the longest time between two calls of RemoveExpired by one node.
+	MaxSweepInterval = 10 * time.Minute
 	// AllBlocks makes Read return the whole result.
 	AllBlocks = -1
 )
@@ -51,6 +54,7 @@ type Store struct {
 	// prefix begins the key of each object.
 	owner, prefix  string
 	lastSyncedLeaf atomic.Value // a string
+	isPrepared     atomic.Bool
 
 	mutex  sync.Mutex // protects bucket
 	bucket *blob.Bucket
@@ -58,10 +62,10 @@ type Store struct {
 
 // New returns the store of owner at rawURL, which is valid for catalog.CheckResultStore. owner is a relative path that
 // begins with the cluster's ID. New does no I/O: each later call opens the store until one succeeds.
-func New(rawURL, owner string) (*Store, error) {
+func New(rawURL, owner string) *Store {
 	location, err := url.Parse(rawURL)
 	if err != nil {
-		return nil, err
+		location = &url.URL{} // No bucket opens without a scheme.
 	}
 	prefix := path.Join(formatDirectory, owner) + "/"
 	if location.Scheme != fileblob.Scheme {
@@ -69,7 +73,7 @@ func New(rawURL, owner string) (*Store, error) {
 		// The SDK would log every response without a checksum of its own, and the blocks have theirs.
 		location.RawQuery = strings.TrimPrefix(location.RawQuery+"&response_checksum_validation=when_required", "&")
 	}
-	return &Store{location: location, owner: owner, prefix: prefix}, nil
+	return &Store{location: location, owner: owner, prefix: prefix}
 }
 
 // FormatDirectoryURL returns the URL of the directory at absolutePath.
@@ -100,13 +104,21 @@ func (s *Store) openBucket(ctx context.Context) (*blob.Bucket, error) {
 	return s.bucket, err
 }
 
-// Prepare writes the marker, without which Read never returns ErrAbsent for a missing object.
+// Prepare writes the marker, without which Read never returns ErrAbsent for a missing object. It does so only once.
 func (s *Store) Prepare(ctx context.Context) error {
-	return s.writeObject(ctx, s.prefix+markerKey, func(io.Writer) error { return nil })
+	if s.isPrepared.Load() {
+		return nil
+	}
+	err := s.writeObject(ctx, s.prefix+markerKey, func(io.Writer) error { return nil })
+	s.isPrepared.Store(err == nil)
+	return err
 }
 
 // Write returns once output is durable.
 func (s *Store) Write(ctx context.Context, name Name, output Output) error {
+	if err := s.Prepare(ctx); err != nil {
+		return err
+	}
 	return s.writeObject(ctx, s.prefix+name.String(), func(writer io.Writer) error {
 		return encodeBlocks(writer, s.getChecksumKey(name), output)
 	})

@@ -28,8 +28,7 @@ func newOutput(byteCount int) Output {
 }
 
 func newPreparedStore(t testing.TB, url, owner string) *Store {
-	store, err := New(url, owner)
-	require.NoError(t, err)
+	store := New(url, owner)
 	require.NoError(t, store.Prepare(t.Context()))
 	return store
 }
@@ -82,9 +81,8 @@ func checkStore(t *testing.T, url string) {
 }
 
 func requireUnavailable(t *testing.T, url string) {
-	store, err := New(url, "cluster")
-	require.NoError(t, err)
-	_, err = store.Read(t.Context(), testName, 0, 1)
+	store := New(url, "cluster")
+	_, err := store.Read(t.Context(), testName, 0, 1)
 	require.Error(t, err)
 	require.NotErrorIs(t, err, ErrAbsent)
 }
@@ -92,8 +90,7 @@ func requireUnavailable(t *testing.T, url string) {
 func TestMissingDirectoryIsUnavailable(t *testing.T) {
 	url := FormatDirectoryURL(filepath.Join(t.TempDir(), "unmounted"))
 	requireUnavailable(t, url)
-	store, err := New(url, "cluster")
-	require.NoError(t, err)
+	store := New(url, "cluster")
 	require.Error(t, store.Write(t.Context(), testName, newOutput(1)))
 }
 

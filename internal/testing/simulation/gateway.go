@@ -163,6 +163,9 @@ func (g *gateway) ConfirmClient(*lifecycle.Request) bool { return true }
 // GetMaxChunkBytes implements lifecycle.Output.
 func (g *gateway) GetMaxChunkBytes(*lifecycle.Request) int { return 0 }
 
+// ReadResultStore is never called, because the catalog has no shared store.
+func (*gateway) ReadResultStore(lifecycle.StoreRead) {}
+
 // Deliver implements lifecycle.Output.
 func (g *gateway) Deliver(request *lifecycle.Request, data []byte) {
 	receiver := request.Attachment.(*attempt)

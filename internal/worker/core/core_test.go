@@ -121,6 +121,7 @@ func TestStartCheckOutlivesResultCache(t *testing.T) {
 	for _, handle := range []uint64{1, 10, 11} {
 		require.Equal(t, "response", string(f.Results[handle].Body))
 	}
+	f.acknowledgeFetch(1)
 	f.advanceTime(10 * time.Minute)
 	f.sendDispatch(1, withHandle(13))
 	require.Equal(t, protocol.Result{Handle: 13, Outcome: f.Results[1].Outcome, BodyExpired: true}, f.Results[13])

@@ -71,9 +71,19 @@ func (h *Host) pushEvents(target attachment, stream *output, offset uint64, even
 
 // HandleRead answers with one Chunk.
 func (h *Host) HandleRead(now protocol.Time, session *Session, read *protocol.Read) {
+	found := h.store.findForRead(now, session, read)
+	if found == nil && h.LoadsMissingResults && !read.IsOriginalWorker {
+		h.store.deferRead(session, read)
+	} else {
+		h.answerRead(session, read, found, false)
+	}
+}
+
+// answerRead takes the result of findForRead. mayExist says that a missing output may be in the store.
+func (h *Host) answerRead(session *Session, read *protocol.Read, found *output, mayExist bool) {
 	chunk := protocol.Chunk{Kind: protocol.ChunkExpired}
-	switch found := h.store.findForRead(now, session, read); {
-	case found == nil && (h.byIncarnation[read.Worker] == nil || h.MayLackResults && !read.IsOriginalWorker):
+	switch {
+	case found == nil && (h.byIncarnation[read.Worker] == nil || mayExist):
 		chunk.Kind = protocol.ChunkWrongWorker
 	case found == nil:
 	case found.job != nil && !found.job.acceptsClients(): // A cancellation's bill depends on no later Chunk.

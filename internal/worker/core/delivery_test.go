@@ -236,8 +236,8 @@ func TestUnfetchedResultsMoveToAnotherHost(t *testing.T) {
 	f.runJob(2, []byte("fetched"))
 	f.acknowledgeFetch(2)
 	restarted := newFixture(core.NewDefaultLimits(), 1, 0)
-	for _, saved := range f.host.ListUnfetchedResults(f.now) {
-		restarted.host.RestoreResult(&saved)
+	for _, saved := range f.host.ListUnfetchedResults() {
+		restarted.host.RestoreResult(restarted.now, saved)
 	}
 	require.Equal(t, string(large), restarted.readOutput(1))
 	require.Empty(t, restarted.readOutput(2))
@@ -327,7 +327,7 @@ func TestOutputIsKeptForASlowReaderOnAnOpenSession(t *testing.T) {
 	require.True(t, f.host.HasActiveReader(f.now))
 	require.Equal(t, protocol.ChunkRead, readBlock(1))
 	f.advanceTime(3 * time.Hour)
-	require.Zero(t, f.host.GetUnfetchedBytes())
+	require.False(t, f.host.HasResultWithinRetention())
 }
 
 func (f *fixture) readBlock(session *core.Session, index uint64) {
@@ -345,9 +345,9 @@ func TestRetentionRestartsWhenASlowReaderLosesItsSession(t *testing.T) {
 	lost.Close()
 	f.advanceTime(time.Minute)
 	f.advanceTime(limits.ResultRetention - time.Minute)
-	require.Positive(t, f.host.GetUnfetchedBytes())
+	require.True(t, f.host.HasResultWithinRetention())
 	f.advanceTime(2 * time.Minute)
-	require.Zero(t, f.host.GetUnfetchedBytes())
+	require.False(t, f.host.HasResultWithinRetention())
 }
 
 func TestSlowReaderContinuesOnTheNextProcess(t *testing.T) {
@@ -357,8 +357,8 @@ func TestSlowReaderContinuesOnTheNextProcess(t *testing.T) {
 	f.readBlock(f.Session, 0)
 	f.advanceTime(2 * limits.ResultRetention)
 	restarted.now, restarted.Streams = f.now, f.Streams
-	for _, saved := range f.host.ListUnfetchedResults(f.now) {
-		restarted.host.RestoreResult(&saved)
+	for _, saved := range f.host.ListUnfetchedResults() {
+		restarted.host.RestoreResult(restarted.now, saved)
 	}
 	for index, delay := range []time.Duration{time.Minute, 2 * limits.ResultRetention} {
 		restarted.advanceTime(delay)
@@ -375,9 +375,9 @@ func TestRetentionRestartsWhenAGatewayEndsAnUnfinishedTransfer(t *testing.T) {
 	f.advanceTime(2 * limits.ResultRetention)
 	f.host.HandleAcks(f.now, f.Session, &protocol.Acks{Acks: []protocol.Ack{{Ticket: 1, HasRead: true}}})
 	f.advanceTime(limits.ResultRetention - time.Minute)
-	require.Positive(t, f.host.GetUnfetchedBytes())
+	require.True(t, f.host.HasResultWithinRetention())
 	f.advanceTime(2 * time.Minute)
-	require.Zero(t, f.host.GetUnfetchedBytes())
+	require.False(t, f.host.HasResultWithinRetention())
 }
 
 // The gateway may have dropped that block, or may still hold it for a slow client.
@@ -387,7 +387,7 @@ func TestReaderOfTheLastBlockKeepsTheResultUntilItsAck(t *testing.T) {
 	f.runJob(1, []byte(body))
 	require.Equal(t, body, f.readOutput(1))
 	f.advanceTime(2 * limits.ResultRetention)
-	require.True(t, f.host.HasUnfetchedResult())
+	require.True(t, f.host.HasResultWithinRetention())
 	f.acknowledgeFetch(1)
 	require.Zero(t, f.host.GetUnfetchedBytes())
 }
@@ -395,17 +395,17 @@ func TestReaderOfTheLastBlockKeepsTheResultUntilItsAck(t *testing.T) {
 func TestExtendedRetentionEndsAfterItsRemainder(t *testing.T) {
 	limits := core.NewDefaultLimits()
 	f := newFixture(limits, 1, 0)
-	f.host.ExtendRetention(time.Hour, protocol.Availability{}) // It precedes the result.
+	f.host.ExtendRetention(time.Hour) // It precedes the result.
 	f.runJob(1, []byte("response"))
 	f.advanceTime(time.Minute)
 	for range 30 {
-		f.host.ExtendRetention(time.Minute, protocol.Availability{})
+		f.host.ExtendRetention(time.Minute)
 		f.advanceTime(time.Minute)
 	}
 	f.advanceTime(limits.ResultRetention - time.Minute - time.Second)
-	require.True(t, f.host.HasUnfetchedResult())
+	require.True(t, f.host.HasResultWithinRetention())
 	f.advanceTime(time.Second)
-	require.False(t, f.host.HasUnfetchedResult())
+	require.False(t, f.host.HasResultWithinRetention())
 }
 
 func withWindow(window protocol.Window) option {
@@ -422,13 +422,13 @@ func TestRepeatedDispatchReplaysTheResultOfItsWindow(t *testing.T) {
 
 func TestFailureAffectsOnlyItsWindow(t *testing.T) {
 	f := newFixture(core.NewDefaultLimits(), 1, 0)
-	var saved core.UnfetchedResult
-	saved.Key.Ticket, saved.Result.Window, saved.Result.Expiry = 1, 100, f.now.Add(time.Minute)
-	f.host.RestoreResult(&saved)
+	saved := newStoredResult("saved", 100)
+	saved.Name.Tenant = 0
+	f.host.RestoreResult(f.now, saved)
 	f.sendDispatch(1, withWindow(200))
 	f.host.Complete(f.now, f.jobs[1],
 		core.Completion{BackendStatus: 400, Body: []byte("error")})
-	require.True(t, f.host.HasUnfetchedResult())
+	require.True(t, f.host.HasResultWithinRetention())
 	f.host.HandleRead(f.now, f.Session, &protocol.Read{Worker: f.worker.Incarnation, Ticket: 1, Window: 300})
 	require.Equal(t, protocol.ChunkExpired, f.LastChunk.Kind)
 	f.host.HandleRead(f.now, f.Session, &protocol.Read{Worker: f.worker.Incarnation, Ticket: 1, Window: 200})

@@ -24,7 +24,7 @@ type Limits struct {
 	// Several short jobs then end in each round and share a packet. A packet for every outcome slows the guards by as
 	// much as it saves (journal/request-path.md).
 	MinReportingJobs int
-	// ResultRetention is how long a result is kept after its job has ended.
+	// ResultRetention is the least time for which a result is kept after its job has ended.
 	ResultRetention time.Duration
 	// MaxUnfetchedBytes bounds the results that no client has received. Near it, new jobs are refused.
 	MaxUnfetchedBytes int
@@ -86,11 +86,12 @@ type Host struct {
 	// GuardSession, unless nil, is the connection to a guard for protocol.Dispatch.ReportsOutcome.
 	GuardSession *Session
 	// RefusesTransfers says that the process is about to exit. A Read of an output of several blocks
-	// then gets protocol.ChunkWrongWorker, so that its gateway asks the next process.
+	// then gets protocol.ChunkWrongWorker, so that its gateway asks the next process or the store.
 	RefusesTransfers bool
-	// MayLackResults says that another process, or a file, may have results of earlier registrations. A Read of such a
-	// result that is missing gets protocol.ChunkWrongWorker, so that its gateway asks again.
-	MayLackResults bool
+	// LoadsMissingResults makes the Read of an earlier registration's missing result wait for FinishLoad.
+	LoadsMissingResults bool
+	// OldestResultWindow is the window before which no client can ask for a result, or 0.
+	OldestResultWindow protocol.Window
 
 	limits         Limits
 	newIncarnation func() protocol.Incarnation
@@ -161,5 +162,5 @@ func (h *Host) Advance(now protocol.Time) {
 		h.scheduleJobs(now, worker)
 	}
 	h.applyPendingStops(now)
-	h.store.removeExpired(now)
+	h.store.removeExpired(now, h.OldestResultWindow)
 }

@@ -23,6 +23,7 @@ const (
 	phaseCancelling         // holds a slot; the outcome follows when the executor stops
 	phaseAborted            // holds a slot; the outcome is already sent
 	phaseAwaitingAcks       // cancelled or failed, and stopped; the outcome follows when its bill is known
+	phaseStoring            // completed; the outcome follows when its result is stored (storing.go)
 )
 
 // Job is one assignment, from its first Dispatch until it is rejected or its
@@ -72,6 +73,10 @@ type Job struct {
 	buffer      []byte
 	attachments []attachment
 	stopWaiters []*Session
+	// unawaited are the attachments whose clients will not fetch the result at once.
+	unawaited []attachment
+	// isOrphan says that the leader knows no gateway of the ticket, and that none has attached since.
+	isOrphan bool
 	// departures are the attachments whose clients have left.
 	departures []attachment
 	// departureReason is the latest Detach.Reason other than StopNone.
@@ -90,7 +95,7 @@ type Job struct {
 func (j *Job) dependsOnItsGateway() bool { return j.isKeyless && !j.hasKeyedDuplicate }
 
 // acceptsClients reports whether the job has started, and a client can still get all its output or cancel it.
-func (j *Job) acceptsClients() bool { return j.phase == phaseRunning }
+func (j *Job) acceptsClients() bool { return j.phase == phaseRunning || j.phase == phaseStoring }
 
 // isDemoted reports whether a running conforming job may be preempted by another.
 func (j *Job) isDemoted(now protocol.Time) bool {

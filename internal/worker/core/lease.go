@@ -1,7 +1,6 @@
 package core
 
 import (
-	"slices"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -20,7 +19,16 @@ func (h *Host) GetHealth(worker *Worker) protocol.WorkerHealth {
 }
 
 // BeginShutdown makes every worker report WorkerStopping. They still run the tickets assigned to them.
-func (h *Host) BeginShutdown() { h.stopping, h.heartbeatDue = true, true }
+// Every unfetched result is stored from now on.
+func (h *Host) BeginShutdown() {
+	h.stopping, h.heartbeatDue = true, true
+	for _, stored := range h.store.outputs {
+		h.store.queueWrite(stored)
+	}
+}
+
+// IsStopping reports whether BeginShutdown was called.
+func (h *Host) IsStopping() bool { return h.stopping }
 
 // IsHeartbeatDue reports whether a health or an incarnation has changed since BuildHeartbeats.
 func (h *Host) IsHeartbeatDue() bool { return h.heartbeatDue }
@@ -75,11 +83,6 @@ func (h *Host) HandleLeases(now protocol.Time, leases []protocol.Lease) {
 	}
 }
 
-// HasRegisteredWorker reports whether the current incarnation of any hosted worker was granted a lease.
-func (h *Host) HasRegisteredWorker() bool {
-	return slices.ContainsFunc(h.workers, func(worker *Worker) bool { return worker.registered })
-}
-
 // renewIncarnation requires that the worker has no open jobs.
 func (h *Host) renewIncarnation(worker *Worker) {
 	delete(h.byIncarnation, worker.Incarnation)
@@ -93,5 +96,5 @@ func (h *Host) renewIncarnation(worker *Worker) {
 	h.byIncarnation[worker.Incarnation], h.heartbeatDue = worker, true
 }
 
-// RejectNewJobs ends a shutdown's last phase in which jobs start, so that no result appears after it is saved.
+// RejectNewJobs ends a shutdown's last phase in which jobs start.
 func (h *Host) RejectNewJobs() { h.isClosed = true }

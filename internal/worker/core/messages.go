@@ -30,17 +30,18 @@ func (h *Host) HandleDispatch(now protocol.Time, session *Session, dispatch *pro
 	switch {
 	case mayStart && isRunnable(dispatch) && !h.store.hasRoomForJob(dispatch):
 		refused := h.newJob(now, worker, dispatch)
-		h.attachJob(target, refused)
+		h.attachJob(target, refused, dispatch)
 		h.refuseJob(refused)
 	case mayStart && isRunnable(dispatch) && h.acceptsJob(now, worker, dispatch):
 		entry.Job = h.newJob(now, worker, dispatch)
-		h.attachJob(target, entry.Job)
+		h.attachJob(target, entry.Job, dispatch)
 		h.submitJob(now, entry.Job, dispatch.Body)
 		h.scheduleJobs(now, worker)
 	case entry.Job != nil:
 		job := entry.Job
 		job.hasKeyedDuplicate = job.hasKeyedDuplicate || !dispatch.IsKeyless
-		h.attachJob(target, job)
+		h.attachJob(target, job, dispatch)
+		h.reportAwaitedCompletion(now, job)
 	case entry.State == protocol.JobFinished:
 		h.replayResult(
 			now,
@@ -76,7 +77,7 @@ func isRunnable(dispatch *protocol.Dispatch) bool {
 		int(dispatch.Endpoint) < len(protocol.EndpointPaths)
 }
 
-func (h *Host) attachJob(target attachment, job *Job) {
+func (h *Host) attachJob(target attachment, job *Job, dispatch *protocol.Dispatch) {
 	job.attachments = slices.DeleteFunc(job.attachments, func(other attachment) bool {
 		if other.session.isClosed() {
 			delete(h.attached, other)
@@ -84,8 +85,11 @@ func (h *Host) attachJob(target attachment, job *Job) {
 		return other.session.isClosed()
 	})
 	job.attachments = append(job.attachments, target)
-	job.resumeDeadline = 0
+	job.resumeDeadline, job.isOrphan = 0, false
 	h.attached[target] = job
+	if !dispatch.IsAwaited {
+		h.markUnawaited(target)
+	}
 	if job.acceptsClients() && job.stream != nil {
 		h.pushEvents(target, job.stream, 0, job.stream.readBlock(0))
 	} else if job.phase == phaseRunning {
@@ -104,7 +108,7 @@ func (h *Host) announceStart(target attachment, job *Job) {
 func (h *Host) findFinished(now protocol.Time, dispatch *protocol.Dispatch) *output {
 	key := resultcache.Key{Shard: dispatch.Shard, Ticket: dispatch.Ticket}
 	found := h.store.find(now, dispatch.Tenant, dispatch.Window, key)
-	if found == nil || found.job != nil || found.Assignment != dispatch.Assignment.ID {
+	if found == nil || found.job != nil || found.storingJob != nil || found.Assignment != dispatch.Assignment.ID {
 		return nil
 	}
 	return found
@@ -145,6 +149,7 @@ func (h *Host) HandleDetach(session *Session, handle uint64) {
 func (h *Host) HandleDeparture(session *Session, handle uint64) {
 	target := attachment{session, handle}
 	if job := h.attached[target]; job != nil {
+		h.markUnawaited(target)
 		job.departures = append(job.departures, target)
 	}
 }
@@ -181,7 +186,7 @@ func (h *Host) stopAssignment(
 	case job == nil:
 	case stop.Reason == protocol.StopProbe:
 		job.addStopWaiter(session)
-		return protocol.JobRunning, protocol.Outcome{}
+		return job.getOpenState()
 	case job.phase == phaseQueued:
 		worker := job.Worker
 		h.rejectJob(now, job)
@@ -189,8 +194,12 @@ func (h *Host) stopAssignment(
 	case stop.Reason == protocol.StopTimeout:
 		h.abortJob(now, job, protocol.CodeTimeout)
 	default:
+		job.isOrphan = stop.Reason == protocol.StopOrphan
 		if stop.Reason == protocol.StopNone {
 			job.heldAt = now
+			if h.reportAwaitedCompletion(now, job) {
+				break
+			}
 		}
 		job.demotedUntil = 0
 		if stop.IsDemoted {
@@ -198,7 +207,7 @@ func (h *Host) stopAssignment(
 		}
 		h.stopStartedJob(now, job, job.resolveStopReason(now, stop))
 		job.addStopWaiter(session)
-		return protocol.JobRunning, protocol.Outcome{}
+		return job.getOpenState()
 	}
 	if entry.State == protocol.JobRejected {
 		return protocol.JobRejected, protocol.Outcome{NeverStarted: true}

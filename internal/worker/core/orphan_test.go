@@ -77,7 +77,7 @@ func TestCompletedOrphanIsBilledIfItsClientCanGetIt(t *testing.T) {
 				require.Equal(t, protocol.CodeNone, reply.Outcome.Cause)
 				require.True(t, reply.Outcome.Billed)
 			}
-			require.True(t, f.host.HasUnfetchedResult())
+			require.Positive(t, f.host.GetUnfetchedBytes())
 		})
 	}
 }

@@ -89,6 +89,8 @@ func (h *Host) Complete(now protocol.Time, job *Job, completion Completion) {
 	switch {
 	case job.phase == phaseAborted:
 		h.recycleJob(job)
+	case outcome.Cause == protocol.CodeNone:
+		h.finishCompletion(now, job, body)
 	case job.awaitsAcks():
 		job.phase = phaseAwaitingAcks
 		job.deadline = now.Add(ackTimeout)
@@ -103,6 +105,9 @@ func (h *Host) Complete(now protocol.Time, job *Job, completion Completion) {
 // cancelJob asks the executor to stop a started job. The first cause is final.
 // The outcome waits for Complete, because the leader counts the slot as free from then on.
 func (h *Host) cancelJob(now protocol.Time, job *Job, cause protocol.Code) {
+	if job.phase == phaseStoring {
+		h.cancelStoringJob(now, job, cause)
+	}
 	if job.phase != phaseRunning {
 		return
 	}
@@ -125,8 +130,7 @@ func (h *Host) abortJob(now protocol.Time, job *Job, cause protocol.Code) {
 	}
 }
 
-// finishJob stores and publishes the outcome of a started job. body is a unary response or an error object.
-func (h *Host) finishJob(now protocol.Time, job *Job, body []byte) {
+func (h *Host) setFinalOutcome(now protocol.Time, job *Job) {
 	outcome := &job.outcome
 	outcome.Execution = now.Sub(job.start)
 	outcome.Billed = job.isBilled()
@@ -135,11 +139,13 @@ func (h *Host) finishJob(now protocol.Time, job *Job, body []byte) {
 		job.excludeUndeliveredTokens()
 	}
 	outcome.Estimated = outcome.Estimated && outcome.Billed
+}
+
+// finishJob caches and publishes the failure of a started job. body is an error object or nil.
+func (h *Host) finishJob(now protocol.Time, job *Job, body []byte) {
+	outcome := &job.outcome
+	h.setFinalOutcome(now, job)
 	h.Counters.Outcomes[outcome.Cause]++
-	if outcome.Cause == protocol.CodeNone {
-		h.publishState(job, protocol.JobFinished, nil, h.retainOutput(now, job, body))
-		return
-	}
 	if stored := h.store.outputs[job.getKey()]; stored != nil && stored.MatchesTicket(job.Tenant, job.window) {
 		h.store.remove(stored)
 	}
@@ -156,7 +162,7 @@ func (h *Host) finishJob(now protocol.Time, job *Job, body []byte) {
 }
 
 // retainOutput keeps a completion's stream or, if it has none, its body.
-func (h *Host) retainOutput(now protocol.Time, job *Job, body []byte) *output {
+func (h *Host) retainOutput(job *Job, body []byte) *output {
 	finished := job.stream
 	if finished == nil {
 		finished = h.store.add(job.getKey(), job.Tenant, job.window)
@@ -165,13 +171,7 @@ func (h *Host) retainOutput(now protocol.Time, job *Job, body []byte) *output {
 	finished.Assignment = job.Assignment.ID
 	finished.Outcome = job.outcome
 	finished.isAwaited = job.isAwaited
-	finished.Expiry = now.Add(h.limits.ResultRetention)
-	deadline := finished.Expiry
-	if finished.Stream || len(body) > maxPushBytes { // A gateway may have to read it, even with a short retention.
-		deadline = max(deadline, now.Add(readTimeout))
-	}
-	h.store.retain(finished, deadline)
-	finished.uncommittedSince = now
+	h.store.retain(finished)
 	return finished
 }
 

@@ -20,22 +20,31 @@ type output struct {
 	// job is the stream's job until that ends.
 	job *Job
 
-	timer      timerheap.Timer[output]
-	readers    []reader
-	lastReadAt protocol.Time
+	// storingJob is the job whose completion waits for the write of this output, or nil.
+	storingJob *Job
+	// session is that of the client that waited at the completion, or nil.
+	session *Session
+	// needsStore says that no client is waiting. It is set at storeAt at the latest.
+	needsStore bool
+	storeAt    protocol.Time
+	// location is the store that has the output. hasPendingWrite says that a write is queued or in progress.
+	location        string
+	hasPendingWrite bool
+
+	// timer is in outputStore.expiries, and overdueTimer in outputStore.overdue, but never both.
+	timer, overdueTimer timerheap.Timer[output]
+	keepUntil           protocol.Time
+	readers             []reader
+	lastReadAt          protocol.Time
 	// isFetched says that the output is in the cache, or was too large for it, and is kept only for its readers.
 	isFetched bool
 	// uncommittedSince is the time of the completion, or 0 if it is known to be committed or is an earlier process's.
 	uncommittedSince protocol.Time
 	// isRestored says that an earlier process may have had readers, which continue without a first Read.
 	isRestored bool
-	// isLegacy is UnfetchedResult.IsLegacy.
-	isLegacy bool
-	// legacySavedAt is UnfetchedResult.LegacySavedAt.
-	legacySavedAt protocol.Time
 	// isAwaited says that the output also counts in outputStore.awaitedBytes.
 	isAwaited bool
-	// appliedExtension is the part of outputStore.getExtension that Expiry includes, or that preceded its retention.
+	// appliedExtension is the part of outputStore.extension that Expiry includes, or that preceded its retention.
 	appliedExtension time.Duration
 }
 

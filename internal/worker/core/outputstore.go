@@ -1,12 +1,12 @@
 package core
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/base/prefetch"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/resultstore"
 	"github.com/floorguard/floorguard/internal/worker/resultcache"
 	"github.com/floorguard/floorguard/internal/worker/timerheap"
 )
@@ -29,14 +29,21 @@ const (
 	awaitedMinimumDivisor = 64
 	// bestEffortLimitDivisor sets the fraction of Limits.MaxUnfetchedBytes that best-effort jobs may fill.
 	bestEffortLimitDivisor = 2
-	maxPrefetchedOutputs   = 16
-	maxFreeOutputs         = 4096
+	// overdueLimitDivisor sets the fraction of Limits.MaxUnfetchedBytes above which results past their retention go.
+	overdueLimitDivisor  = 16
+	maxPrefetchedOutputs = 16
+	maxFreeOutputs       = 4096
 )
 
-// outputStore keeps each completion's output until it is fetched or expires, and then moves it to the cache.
-// Only the cache evicts: the store bounds its memory by refusing the jobs of tenants that use too much of it.
+// outputStore keeps each completion's output until it is fetched, and then moves it to the cache. It bounds its memory
+// by refusing the jobs of tenants that use too much of it, and evicts no result within its retention.
 type outputStore struct {
+	persistence
 	maxBytes int
+	// maxOverdueBytes is the usedBytes up to which results stay past their retention.
+	maxOverdueBytes int
+	// overdue has those results, by the start of their windows.
+	overdue timerheap.Heap[output]
 	// restartedRetention is how long an output is kept after a reader was interrupted.
 	restartedRetention time.Duration
 	outputs            map[resultcache.Key]*output
@@ -48,27 +55,25 @@ type outputStore struct {
 	// awaitedBytes is the part of tenantBytes that the jobs of isAwaitedAssured produced.
 	awaitedBytes map[protocol.TenantID]int
 	free         []*output
-	// extension is the sum of the durations of Host.ExtendRetention, and exemptions has each shard's excluded part.
-	extension  time.Duration
-	exemptions map[protocol.ShardID]time.Duration
-	// exclusions has the part of a shard's exemption that does not apply to a tenant.
-	exclusions map[protocol.TenantShard]time.Duration
-	// legacyBytes counts the outputs with isLegacy, which are not in usedBytes.
-	legacyBytes       int
-	fetchedLegacyKeys []resultcache.Key
+	// extension is the sum of the durations of Host.ExtendRetention.
+	extension time.Duration
 	// cached holds the last result of find that came from the cache.
 	cached output
 }
 
 func newOutputStore(limits Limits) outputStore {
+	maxOverdueBytes := limits.MaxUnfetchedBytes / overdueLimitDivisor
+	if limits.ResultRetention == 0 {
+		maxOverdueBytes = 0
+	}
 	return outputStore{
+		persistence:        persistence{pendingReads: map[resultstore.Name][]pendingRead{}},
+		maxOverdueBytes:    maxOverdueBytes,
 		maxBytes:           limits.MaxUnfetchedBytes,
 		restartedRetention: max(limits.ResultRetention, readTimeout),
 		outputs:            map[resultcache.Key]*output{},
 		cache:              resultcache.New(limits.ResultCacheBytes),
 		tenantBytes:        map[protocol.TenantID]int{},
-		exemptions:         map[protocol.ShardID]time.Duration{},
-		exclusions:         map[protocol.TenantShard]time.Duration{},
 		awaitedBytes:       map[protocol.TenantID]int{},
 	}
 }
@@ -106,24 +111,39 @@ func (s *outputStore) add(key resultcache.Key, tenant protocol.TenantID, window 
 	}
 	added.key = key
 	added.Tenant, added.Window = tenant, window
-	added.timer.Owner = added
+	added.timer.Owner, added.overdueTimer.Owner = added, added
 	s.outputs[key] = added
 	return added
 }
 
-// retain charges a finished output to its tenant, and keeps it until deadline or until it is fetched.
-func (s *outputStore) retain(finished *output, deadline protocol.Time) {
+// retain charges a finished output to its tenant.
+func (s *outputStore) retain(finished *output) {
 	finished.job = nil
-	finished.appliedExtension = s.getExtension(finished)
 	s.charge(finished, finished.getLength()+outputOverheadBytes)
-	s.expiries.Schedule(&finished.timer, deadline)
+}
+
+// startRetention keeps a retained output for duration, or until it is fetched.
+func (s *outputStore) startRetention(now protocol.Time, finished *output, duration time.Duration) {
+	finished.Expiry, finished.appliedExtension = now.Add(duration), s.extension
+	finished.storeAt = now.Add(storeDelay)
+	deadline := finished.Expiry
+	if finished.Stream || finished.getLength() > maxPushBytes { // A gateway may have to read it, even with a short retention.
+		deadline = max(deadline, now.Add(readTimeout))
+	}
+	s.scheduleCheck(finished, deadline)
+}
+
+// scheduleCheck keeps an output at least until deadline.
+func (s *outputStore) scheduleCheck(stored *output, deadline protocol.Time) {
+	stored.keepUntil = deadline
+	if !stored.needsStore && !stored.isFetched {
+		deadline = min(deadline, stored.storeAt)
+	}
+	s.overdue.Cancel(&stored.overdueTimer)
+	s.expiries.Schedule(&stored.timer, deadline)
 }
 
 func (s *outputStore) charge(finished *output, byteCount int) {
-	if finished.isLegacy {
-		s.legacyBytes += byteCount
-		return
-	}
 	s.usedBytes += byteCount
 	s.tenantBytes[finished.Tenant] += byteCount
 	if finished.isAwaited {
@@ -135,6 +155,8 @@ func (s *outputStore) remove(removed *output) {
 	if removed.job == nil {
 		s.charge(removed, -removed.getLength()-outputOverheadBytes)
 		s.expiries.Cancel(&removed.timer)
+		s.overdue.Cancel(&removed.overdueTimer)
+		s.releaseStoredCopy(removed)
 	}
 	if s.outputs[removed.key] == removed {
 		delete(s.outputs, removed.key)
@@ -167,20 +189,19 @@ func (s *outputStore) find(
 
 // findForRead is find, and keeps the output for the reader's later Reads.
 func (s *outputStore) findForRead(now protocol.Time, session *Session, read *protocol.Read) *output {
-	s.removeForeignResult(now, read)
 	found := s.find(now, read.Tenant, read.Window, resultcache.Key{Shard: read.Shard, Ticket: read.Ticket})
 	if found == &s.cached && (len(found.Blocks) > 0 || found.Stream && read.MaxBytes != 0) {
-		found = s.addCopy(found.key, read.Tenant, &found.Result)
+		found = s.addCopy(found.key, &found.Result)
 		found.isFetched = true
-		s.retain(found, now)
+		s.retain(found)
 	}
 	if found == nil || found == &s.cached {
 		return found
 	}
 	found.recordReader(reader{recipient: read.Recipient, session: session}, read.IsFirst)
 	found.lastReadAt = now
-	if found.job == nil {
-		s.expiries.Schedule(&found.timer, found.getReadDeadline())
+	if found.job == nil && found.storingJob == nil {
+		s.scheduleCheck(found, found.getReadDeadline())
 	}
 	return found
 }
@@ -192,11 +213,10 @@ func (o *output) getReadDeadline() protocol.Time {
 	return max(o.Expiry, o.lastReadAt.Add(readTimeout))
 }
 
-func (s *outputStore) addCopy(key resultcache.Key, tenant protocol.TenantID, result *resultcache.Result) *output {
-	added := s.add(key, tenant, result.Window)
+func (s *outputStore) addCopy(key resultcache.Key, result *resultcache.Result) *output {
+	added := s.add(key, result.Tenant, result.Window)
 	buffer := added.Output
 	added.Result = *result
-	added.Tenant = tenant
 	added.Output = append(buffer, result.Output...)
 	return added
 }
@@ -221,7 +241,7 @@ func (s *outputStore) acknowledge(now protocol.Time, session *Session, stored *o
 	if ack.HasRead {
 		stored.removeReader(reader{recipient: ack.Recipient, session: session})
 	}
-	if stored.job != nil {
+	if stored.job != nil || stored.storingJob != nil {
 		return
 	}
 	if ack.IsCommitted {
@@ -230,70 +250,66 @@ func (s *outputStore) acknowledge(now protocol.Time, session *Session, stored *o
 	if ack.IsFetched && !stored.isFetched {
 		s.applyExtension(stored)
 		stored.isFetched = true
-		stored.Window = ack.Window // A result with IsLegacy has none, and would match any window in the cache.
 		s.cache.Put(now, stored.key, &stored.Result)
-		if stored.isLegacy {
-			s.fetchedLegacyKeys = append(s.fetchedLegacyKeys, stored.key)
-		}
+		s.releaseStoredCopy(stored)
 	}
 	switch {
-	case !stored.isFetched && ack.HasRead:
-		s.restartRetention(now, stored)
+	case !stored.isFetched && (ack.HasDeliveredContent || ack.IsContentLost): // It is not the request's last Ack.
 	case !stored.isFetched:
+		s.queueWrite(stored)
+		if ack.HasRead {
+			s.startRetention(now, stored, s.restartedRetention)
+		}
 	case len(stored.readers) == 0:
 		s.remove(stored)
 	default:
-		s.expiries.Schedule(&stored.timer, stored.getReadDeadline())
+		s.scheduleCheck(stored, stored.getReadDeadline())
 	}
 }
 
-// restartRetention keeps an unfetched output whose transfer was interrupted.
-func (s *outputStore) restartRetention(now protocol.Time, stored *output) {
-	stored.Expiry, stored.appliedExtension = now.Add(s.restartedRetention), s.getExtension(stored)
-	s.expiries.Schedule(&stored.timer, stored.Expiry)
-}
+// ExtendRetention keeps unfetched results for longer by duration, a time in which clients could not fetch them.
+func (h *Host) ExtendRetention(duration time.Duration) { h.store.extension += duration }
 
-// ExtendRetention keeps unfetched results for longer by duration, a time in which clients could fetch only those
-// that availability covers.
-func (h *Host) ExtendRetention(duration time.Duration, availability protocol.Availability) {
-	h.store.extension += duration
-	for _, shard := range availability.Shards {
-		h.store.exemptions[shard] += duration
-	}
-	for _, exclusion := range availability.Exclusions {
-		h.store.exclusions[exclusion] += duration
-	}
-}
-
-func (s *outputStore) getExtension(stored *output) time.Duration {
-	return s.extension - s.exemptions[stored.key.Shard] +
-		s.exclusions[protocol.TenantShard{Tenant: stored.Tenant, Shard: stored.key.Shard}]
-}
+// IsShortOfRoom reports whether results are removed at the end of their retention.
+func (h *Host) IsShortOfRoom() bool { return h.store.usedBytes > h.store.maxOverdueBytes }
 
 func (s *outputStore) applyExtension(stored *output) {
 	if stored.isUnfetched() {
-		extension := s.getExtension(stored)
-		stored.Expiry = stored.Expiry.Add(extension - stored.appliedExtension)
-		stored.appliedExtension = extension
+		stored.Expiry = stored.Expiry.Add(s.extension - stored.appliedExtension)
+		stored.appliedExtension = s.extension
 	}
 }
 
-func (s *outputStore) removeExpired(now protocol.Time) {
+// removeExpired also removes the overdue results whose windows precede oldest.
+func (s *outputStore) removeExpired(now protocol.Time, oldest protocol.Window) {
 	for expired := s.expiries.PopExpired(now); expired != nil; expired = s.expiries.PopExpired(now) {
 		s.applyExtension(expired)
+		s.queueWrite(expired)
 		switch {
+		case expired.keepUntil > now:
+			s.scheduleCheck(expired, expired.keepUntil)
 		case expired.hasActiveReader(now):
-			s.expiries.Schedule(&expired.timer, now.Add(readTimeout))
-		case expired.isUnfetched() && expired.markInterruptedReaders():
-			s.restartRetention(now, expired)
-		case expired.isUnfetched() && expired.Expiry > now:
-			s.expiries.Schedule(&expired.timer, max(expired.Expiry, now.Add(minExtensionInterval)))
-		default:
+			s.scheduleCheck(expired, now.Add(readTimeout))
+		case expired.isFetched:
 			s.remove(expired)
+		case expired.markInterruptedReaders():
+			s.startRetention(now, expired, s.restartedRetention)
+		case expired.Expiry > now:
+			s.scheduleCheck(expired, max(expired.Expiry, now.Add(minExtensionInterval)))
+		default:
+			s.overdue.Schedule(&expired.overdueTimer, expired.Window.Start())
 		}
 	}
+	s.removeOverdue(oldest)
 	s.cached = output{}
 	s.cache.Evict(now)
+}
+
+func (s *outputStore) removeOverdue(oldest protocol.Window) {
+	for next := s.overdue.GetNextDeadline(); next < oldest.Start() ||
+		next != timerheap.Never && s.usedBytes > s.maxOverdueBytes; next = s.overdue.GetNextDeadline() {
+		s.remove(s.overdue.PopExpired(next))
+	}
 }
 
 // markInterruptedReaders reports whether a reader has newly lost its session. Its client may still be connected.
@@ -304,82 +320,6 @@ func (o *output) markInterruptedReaders() (hasMarked bool) {
 		}
 	}
 	return hasMarked
-}
-
-// UnfetchedResult is a completion that no client has received yet.
-type UnfetchedResult struct {
-	Key    resultcache.Key
-	Tenant protocol.TenantID
-	Result resultcache.Result
-	// IsLegacy says that release 0.3.0 saved the result, so that it may be another worker's.
-	IsLegacy bool
-	// LegacySavedAt is the modification time of that release's file, if IsLegacy.
-	LegacySavedAt protocol.Time
-}
-
-// ListUnfetchedResults returns copies that stay valid, in the order of their keys.
-// The retention of a result that is being read restarts.
-func (h *Host) ListUnfetchedResults(now protocol.Time) []UnfetchedResult {
-	var results []UnfetchedResult
-	for key, stored := range h.store.outputs {
-		if stored.isUnfetched() {
-			h.store.applyExtension(stored)
-			result := stored.Result
-			result.Output = slices.Clone(result.Output)
-			if len(stored.readers) > 0 {
-				result.Expiry = max(result.Expiry, now.Add(h.store.restartedRetention))
-			}
-			results = append(results, UnfetchedResult{Key: key, Tenant: stored.Tenant, Result: result,
-				IsLegacy: stored.isLegacy, LegacySavedAt: stored.legacySavedAt})
-		}
-	}
-	slices.SortFunc(results, func(a, b UnfetchedResult) int {
-		return cmp.Or(cmp.Compare(a.Key.Shard, b.Key.Shard), cmp.Compare(a.Key.Ticket, b.Key.Ticket))
-	})
-	return results
-}
-
-// RestoreResult adds a result that an earlier process listed. It keeps its expiry, and replaces one with its key,
-// unless that has a later Window: a restore has then lost the ticket of saved.
-func (h *Host) RestoreResult(saved *UnfetchedResult) {
-	if replaced := h.store.outputs[saved.Key]; replaced != nil {
-		if replaced.Window > saved.Result.Window {
-			return
-		}
-		h.store.remove(replaced)
-	}
-	restored := h.store.addCopy(saved.Key, saved.Tenant, &saved.Result)
-	restored.isRestored, restored.isLegacy, restored.legacySavedAt = true, saved.IsLegacy, saved.LegacySavedAt
-	h.store.retain(restored, saved.Result.Expiry)
-}
-
-// RemoveResults removes the finished outputs and empties the cache.
-func (h *Host) RemoveResults() {
-	for _, stored := range h.store.outputs {
-		if stored.job == nil {
-			h.store.remove(stored)
-		}
-	}
-	h.store.cache = resultcache.New(h.limits.ResultCacheBytes)
-}
-
-// FetchedResult is an entry of the cache. A gateway has written it, but its client may not have received it.
-type FetchedResult = UnfetchedResult
-
-// ListFetchedResults returns copies that stay valid, in the order for RestoreFetchedResults.
-func (h *Host) ListFetchedResults(now protocol.Time) (results []FetchedResult) {
-	h.store.cache.VisitResults(now, func(key resultcache.Key, result resultcache.Result) {
-		result.Output = slices.Clone(result.Output)
-		results = append(results, FetchedResult{Key: key, Tenant: result.Tenant, Result: result})
-	})
-	return results
-}
-
-// RestoreFetchedResults adds the results that an earlier process listed to the cache. They keep their expiries.
-func (h *Host) RestoreFetchedResults(now protocol.Time, results []FetchedResult) {
-	for index := range results {
-		h.store.cache.Put(now, results[index].Key, &results[index].Result)
-	}
 }
 
 // ListFullTenants returns the tenants that have no room for a best-effort job, in ascending order.
@@ -393,14 +333,23 @@ func (h *Host) ListFullTenants() (tenants []protocol.TenantID) {
 	return tenants
 }
 
-// HasActiveReader reports whether a gateway is in the middle of an output.
-func (h *Host) HasActiveReader(now protocol.Time) bool {
-	for _, stored := range h.store.outputs {
-		if stored.hasActiveReader(now) {
+func (s *outputStore) containsOutput(matches func(*output) bool) bool {
+	for _, stored := range s.outputs {
+		if matches(stored) {
 			return true
 		}
 	}
 	return false
+}
+
+// HasActiveReader reports whether a gateway is in the middle of an output.
+func (h *Host) HasActiveReader(now protocol.Time) bool {
+	return h.store.containsOutput(func(stored *output) bool { return stored.hasActiveReader(now) })
+}
+
+// HasActiveReaderOfUnstoredOutput is HasActiveReader for the outputs that are in no store.
+func (h *Host) HasActiveReaderOfUnstoredOutput(now protocol.Time) bool {
+	return h.store.containsOutput(func(stored *output) bool { return stored.location == "" && stored.hasActiveReader(now) })
 }
 
 func (o *output) hasActiveReader(now protocol.Time) bool {
@@ -412,34 +361,23 @@ func (o *output) hasActiveReader(now protocol.Time) bool {
 	})
 }
 
-// HasUnfetchedResult reports whether ListUnfetchedResults would return any.
-func (h *Host) HasUnfetchedResult() bool {
-	for _, stored := range h.store.outputs {
-		if stored.isUnfetched() {
-			return true
-		}
-	}
-	return false
+// HasResultWithinRetention reports whether any unfetched result is not overdue.
+func (h *Host) HasResultWithinRetention() bool {
+	return h.store.containsOutput(func(stored *output) bool { return stored.isUnfetched() && stored.timer.IsScheduled() })
 }
 
 // HasUnconfirmedCompletion reports whether a job completed after getStart of its shard, and no gateway has confirmed
 // its commit.
 func (h *Host) HasUnconfirmedCompletion(getStart func(protocol.ShardID) protocol.Time) bool {
-	for _, stored := range h.store.outputs {
-		if stored.isUnfetched() && stored.uncommittedSince > getStart(stored.key.Shard) {
-			return true
-		}
-	}
-	return false
+	return h.store.containsOutput(func(stored *output) bool {
+		return stored.isUnfetched() && stored.uncommittedSince > getStart(stored.key.Shard)
+	})
 }
 
 func (o *output) isUnfetched() bool { return o.job == nil && !o.isFetched }
 
-// GetUnfetchedBytes returns the size of the results that wait for a client, except those with IsLegacy.
+// GetUnfetchedBytes returns the size of the results that wait for a client.
 func (h *Host) GetUnfetchedBytes() int { return h.store.usedBytes }
-
-// HasRetainedOutput reports whether any finished output waits for a client or is being read.
-func (h *Host) HasRetainedOutput() bool { return h.store.usedBytes > 0 || h.HasLegacyResult() }
 
 // GetCacheBytes returns the size of the result cache.
 func (h *Host) GetCacheBytes() int { return h.store.cache.GetUsedBytes() }

@@ -118,7 +118,9 @@ func (h *Host) HandleGatewayFrame(now protocol.Time, session *Session, frame pro
 		if err := codec.Decode(payload, &detach); err != nil {
 			return err
 		}
-		if detach.KeepsReplies {
+		if detach.AwaitsRetry {
+			h.markUnawaited(attachment{session, detach.Handle})
+		} else if detach.KeepsReplies {
 			h.HandleDeparture(session, detach.Handle)
 			h.addPendingStop(now, attachment{session, detach.Handle}, detach.Reason)
 		} else {

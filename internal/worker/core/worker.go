@@ -28,6 +28,7 @@ type Worker struct {
 	queued            [priorityCount]jobList
 	running           [priorityCount]jobList
 	cancelling        jobList // phaseCancelling and phaseAborted
+	storing           jobList // phaseStoring
 	// usedSlots counts the slots of running and cancelling jobs, and reserved slots. It never exceeds Slots.
 	usedSlots  int
 	tokenTimes tokenTimes
@@ -341,5 +342,8 @@ func (h *Host) AbortJobs(now protocol.Time, worker *Worker, cause protocol.Code)
 	}
 	for job := worker.cancelling.first; job != nil; job = job.next {
 		h.abortJob(now, job, cause)
+	}
+	for worker.storing.first != nil {
+		h.abortJob(now, worker.storing.first, cause)
 	}
 }

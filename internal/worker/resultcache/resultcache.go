@@ -43,13 +43,13 @@ type Result struct {
 	Output []byte
 	Expiry protocol.Time
 	Tenant protocol.TenantID
-	// Window is that of the ticket, or 0 if release 0.3.0 saved the result.
+	// Window is that of the ticket.
 	Window protocol.Window
 }
 
 // MatchesTicket reports whether the result can be that of a ticket with its Key, tenant and window.
 func (r *Result) MatchesTicket(tenant protocol.TenantID, window protocol.Window) bool {
-	return r.Tenant == tenant && (r.Window == window || r.Window == 0)
+	return r.Tenant == tenant && r.Window == window
 }
 
 type indexEntry struct {

@@ -20,6 +20,9 @@ type Timer[T any] struct {
 	position int // heap index plus 1; 0 when not scheduled
 }
 
+// IsScheduled reports whether the timer is in a Heap.
+func (t *Timer[T]) IsScheduled() bool { return t.position != 0 }
+
 type entry[T any] struct {
 	deadline protocol.Time
 	timer    *Timer[T]

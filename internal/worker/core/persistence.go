@@ -1,0 +1,257 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/resultstore"
+	"github.com/floorguard/floorguard/internal/worker/resultcache"
+	"github.com/floorguard/floorguard/internal/worker/timerheap"
+)
+
+// A result that no client is waiting for is copied to the result store, and stays in memory too. The Host queues the
+// operations, and its driver carries them out. A location is the driver's name of a store, or "" for none.
+
+// storeDelay is the time after a completion without its Ack at which the gateway counts as gone.
+const storeDelay = 3 * time.Second
+
+// StoredResult is a result and the location that has it, or is to get it.
+type StoredResult struct {
+	Location string
+	Name     resultstore.Name
+	Output   resultstore.Output
+}
+
+type persistence struct {
+	location string
+	// writes has the outputs with hasPendingWrite that the driver has not taken, and the keys of some that are gone.
+	writes   []resultcache.Key
+	removals []StoredResult
+	// loads has the names of pendingReads that the driver has not taken.
+	loads        []resultstore.Name
+	pendingReads map[resultstore.Name][]pendingRead
+	// unstoredCount counts the outputs with hasPendingWrite.
+	unstoredCount int
+}
+
+type pendingRead struct {
+	session *Session
+	read    protocol.Read
+}
+
+func getKey(name resultstore.Name) resultcache.Key {
+	return resultcache.Key{Shard: name.Shard, Ticket: name.Ticket}
+}
+
+func getName(key resultcache.Key, result *resultcache.Result) resultstore.Name {
+	return resultstore.Name{Window: result.Window, Tenant: result.Tenant, Shard: key.Shard, Ticket: key.Ticket}
+}
+
+// copyResult returns a value that stays valid.
+func copyResult(location string, key resultcache.Key, result *resultcache.Result) StoredResult {
+	blocks := append(slices.Clip(result.Blocks), slices.Clone(result.Output))
+	return StoredResult{location, getName(key, result), resultstore.Output{Blocks: blocks, IsStream: result.Stream}}
+}
+
+func (r *StoredResult) toCachedResult(expiry protocol.Time) resultcache.Result {
+	last := len(r.Output.Blocks) - 1
+	return resultcache.Result{Stream: r.Output.IsStream, Blocks: r.Output.Blocks[:last:last],
+		Output: r.Output.Blocks[last], Expiry: expiry, Tenant: r.Name.Tenant, Window: r.Name.Window}
+}
+
+// SetResultStore selects the location of new writes, and moves the stored results there.
+func (h *Host) SetResultStore(now protocol.Time, location string) {
+	if location == h.store.location {
+		return
+	}
+	h.store.location = location
+	for _, stored := range h.store.outputs {
+		if stored.needsStore {
+			h.store.queueWrite(stored)
+		}
+		if stored.storingJob != nil && location == "" {
+			h.reportStoredCompletion(now, stored.storingJob)
+		}
+	}
+}
+
+// GetResultStore returns the location of SetResultStore.
+func (h *Host) GetResultStore() string { return h.store.location }
+
+// CountUnstoredResults returns the count of results whose writes are queued or in progress.
+func (h *Host) CountUnstoredResults() int { return h.store.unstoredCount }
+
+// queueWrite notes that no client is waiting for an output.
+func (s *outputStore) queueWrite(stored *output) {
+	if !stored.isUnfetched() {
+		return
+	}
+	stored.needsStore = true
+	if s.location != "" && stored.location != s.location && !stored.hasPendingWrite {
+		stored.hasPendingWrite = true
+		s.unstoredCount++
+		s.writes = append(s.writes, stored.key)
+	}
+}
+
+// releaseStoredCopy must precede the removal of an output, and follow its delivery.
+func (s *outputStore) releaseStoredCopy(stored *output) {
+	if stored.hasPendingWrite {
+		s.unstoredCount--
+	}
+	s.queueRemoval(stored.location, getName(stored.key, &stored.Result))
+	stored.location, stored.hasPendingWrite = "", false
+}
+
+func (s *outputStore) queueRemoval(location string, name resultstore.Name) {
+	if location != "" {
+		s.removals = append(s.removals, StoredResult{Location: location, Name: name})
+	}
+}
+
+func (s *outputStore) findByName(name resultstore.Name) *output {
+	if found := s.outputs[getKey(name)]; found != nil && found.MatchesTicket(name.Tenant, name.Window) {
+		return found
+	}
+	return nil
+}
+
+func takeFirst[T any](queue *[]T) (first T, found bool) {
+	if len(*queue) == 0 {
+		return first, false
+	}
+	first, *queue = (*queue)[0], (*queue)[1:]
+	return first, true
+}
+
+// TakeWrite returns the next result to write. FinishWrite must follow.
+func (h *Host) TakeWrite() (StoredResult, bool) {
+	s := &h.store
+	for key, found := takeFirst(&s.writes); found; key, found = takeFirst(&s.writes) {
+		switch stored := s.outputs[key]; {
+		case stored == nil || !stored.hasPendingWrite:
+		case s.location == "" || s.location == stored.location:
+			stored.hasPendingWrite = false
+			s.unstoredCount--
+		default:
+			return copyResult(s.location, key, &stored.Result), true
+		}
+	}
+	return StoredResult{}, false
+}
+
+// FinishWrite reports the end of a write. One that is not durable is queued again.
+func (h *Host) FinishWrite(now protocol.Time, written StoredResult, isDurable bool) {
+	s, stored := &h.store, h.store.findByName(written.Name)
+	switch {
+	case stored == nil || !stored.hasPendingWrite:
+		s.queueRemoval(written.Location, written.Name)
+	case !isDurable:
+		s.writes = append(s.writes, stored.key)
+	default:
+		s.releaseStoredCopy(stored)
+		stored.location = written.Location
+		s.queueWrite(stored) // The location may have changed meanwhile.
+		if stored.storingJob != nil && !stored.hasPendingWrite {
+			h.reportStoredCompletion(now, stored.storingJob)
+		}
+	}
+}
+
+// TakeRemoval returns the Location and Name of the next object to remove.
+func (h *Host) TakeRemoval() (StoredResult, bool) {
+	s := &h.store
+	for removal, found := takeFirst(&s.removals); found; removal, found = takeFirst(&s.removals) {
+		stored := s.findByName(removal.Name)
+		if stored == nil || !stored.isUnfetched() || removal.Location != stored.location && removal.Location != s.location {
+			return removal, true
+		}
+	}
+	return StoredResult{}, false
+}
+
+// HasQueuedRemoval reports whether TakeRemoval may return an object.
+func (h *Host) HasQueuedRemoval() bool { return len(h.store.removals) > 0 }
+
+// deferRead makes a Read of a missing result wait for FinishLoad.
+func (s *outputStore) deferRead(session *Session, read *protocol.Read) {
+	name := resultstore.Name{Window: read.Window, Tenant: read.Tenant, Shard: read.Shard, Ticket: read.Ticket}
+	if len(s.pendingReads[name]) == 0 {
+		s.loads = append(s.loads, name)
+	}
+	s.pendingReads[name] = append(s.pendingReads[name], pendingRead{session, *read})
+}
+
+// TakeLoad returns the next Read of a result that an earlier process may have stored. FinishLoad must follow.
+func (h *Host) TakeLoad() (resultstore.Name, protocol.Read, bool) {
+	name, found := takeFirst(&h.store.loads)
+	if !found {
+		return name, protocol.Read{}, false
+	}
+	return name, h.store.pendingReads[name][0].read, true
+}
+
+// FinishLoad answers the Reads of name, after RestoreResult if it was found. hasFailed says that it may still exist.
+func (h *Host) FinishLoad(now protocol.Time, name resultstore.Name, hasFailed bool) {
+	reads := h.store.pendingReads[name]
+	delete(h.store.pendingReads, name)
+	for _, pending := range reads {
+		h.answerRead(pending.session, &pending.read, h.store.findForRead(now, pending.session, &pending.read), hasFailed)
+	}
+}
+
+// RestoreResult adds an unfetched result of an earlier process, whose retention restarts. A result with the same key
+// is replaced only if its Window is earlier: a restore has then lost its ticket.
+func (h *Host) RestoreResult(now protocol.Time, saved StoredResult) {
+	s, key := &h.store, getKey(saved.Name)
+	if existing := s.outputs[key]; existing != nil {
+		if existing.Window >= saved.Name.Window || existing.job != nil || existing.storingJob != nil {
+			return
+		}
+		s.remove(existing)
+	}
+	result := saved.toCachedResult(0)
+	restored := s.addCopy(key, &result)
+	restored.isRestored, restored.location = true, saved.Location
+	s.retain(restored)
+	s.queueWrite(restored)
+	s.startRetention(now, restored, h.limits.ResultRetention)
+}
+
+// RestoreFetchedResult adds a result of an earlier process to the cache.
+func (h *Host) RestoreFetchedResult(now protocol.Time, saved StoredResult) {
+	result := saved.toCachedResult(now.Add(h.limits.ResultRetention))
+	h.store.cache.Put(now, getKey(saved.Name), &result)
+}
+
+// ListUnfetchedResults returns the completions that no client has received, in no order.
+func (h *Host) ListUnfetchedResults() (results []StoredResult) {
+	for key, stored := range h.store.outputs {
+		if stored.isUnfetched() && stored.storingJob == nil {
+			results = append(results, copyResult(stored.location, key, &stored.Result))
+		}
+	}
+	return results
+}
+
+// ListFetchedResults returns the responses in the cache, in the order for RestoreFetchedResult. A gateway has written
+// each, but its client may not have received it.
+func (h *Host) ListFetchedResults(now protocol.Time) (results []StoredResult) {
+	h.store.cache.VisitResults(now, func(key resultcache.Key, result resultcache.Result) {
+		if result.Outcome.Cause == protocol.CodeNone || result.Outcome.BackendStatus != 0 {
+			results = append(results, copyResult("", key, &result))
+		}
+	})
+	return results
+}
+
+// CloseSession is Session.Close, and stores the results that wait for the session's Acks.
+func (h *Host) CloseSession(session *Session) {
+	session.Close()
+	for _, timer := range h.store.expiries.AppendExpired(nil, timerheap.Never) {
+		if timer.Owner.session == session {
+			h.store.queueWrite(timer.Owner)
+		}
+	}
+}

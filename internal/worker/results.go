@@ -1,0 +1,262 @@
+package worker
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/floorguard/floorguard/internal/base/wait"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/resultstore"
+	"github.com/floorguard/floorguard/internal/worker/core"
+)
+
+const (
+	// localLocation is the core's name of the store in Config.DataDirectory. That of a shared store is its URL.
+	localLocation = "--data-dir"
+	// maxStoreOperations bounds the concurrent writes, and also the removals and the loads.
+	maxStoreOperations = 32
+	// A write may take storeTimeout, and another blockWriteTime for each block.
+	storeTimeout    = 10 * time.Second
+	blockWriteTime  = 100 * time.Millisecond
+	storeRetryDelay = 250 * time.Millisecond
+	// errorLogInterval is the least time between two log lines about the store.
+	errorLogInterval = 10 * time.Second
+)
+
+// resultStores carries out the core's operations on result stores.
+type resultStores struct {
+	// ctx ends the operations, which goroutines counts.
+	ctx        context.Context
+	goroutines sync.WaitGroup
+	errorLog   rate.Sometimes
+	// localURL is that of Config.DataDirectory, or "". local has this worker's unfetched results there.
+	localURL string
+	local    *resultstore.Store
+	cache    savedCache
+	imported importedResults
+
+	// The agent's mutex protects the fields below.
+	shared                              map[string]*resultstore.Store // by URL
+	writeCount, removalCount, loadCount int
+	errorCount                          uint64
+	isLoadingAll                        bool
+}
+
+// getOwnerHash identifies the results of this cluster and name in a data directory, which workers can share.
+func (c *Config) getOwnerHash() string {
+	hash := sha256.Sum256(fmt.Appendf(nil, "%q %q", c.Credentials.GetClusterID(), c.listWorkerNames()[0]))
+	return fmt.Sprintf("%x", hash[:16])
+}
+
+func (c *Config) getClusterOwner() string {
+	return resultstore.GetClusterOwner(c.Credentials.GetClusterID())
+}
+
+// getLocalRoot is distinct from getClusterOwner, because a shared store may have the same directory.
+func (c *Config) getLocalRoot() string { return c.getClusterOwner() + "-workers" }
+
+// openResultStores must precede the first round of the event loop.
+func (a *agent) openResultStores(ctx context.Context) (err error) {
+	stores, config := &a.stores, a.config
+	stores.ctx, stores.shared = ctx, map[string]*resultstore.Store{}
+	stores.errorLog.Interval = errorLogInterval
+	if stores.imported, err = readImportedResults(config.ImportedResults); err != nil {
+		return fmt.Errorf("--import-results: %w", err)
+	}
+	a.host.LoadsMissingResults = config.DataDirectory != "" || stores.imported != nil
+	if config.DataDirectory == "" {
+		return nil
+	}
+	if err := a.openLocalStore(); err != nil {
+		return fmt.Errorf("--data-dir: %w", err)
+	}
+	stores.isLoadingAll = true
+	a.host.SetResultStore(0, localLocation)
+	return nil
+}
+
+func (a *agent) openLocalStore() error {
+	directory, err := filepath.Abs(a.config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	stores, owner := &a.stores, path.Join(a.config.getLocalRoot(), a.config.getOwnerHash())
+	stores.localURL = resultstore.FormatDirectoryURL(directory)
+	stores.local = resultstore.New(stores.localURL, owner)
+	stores.cache.store = resultstore.New(stores.localURL, owner+"-cache")
+	return a.migrateSavedResults()
+}
+
+// applyStoreSettingsLocked follows the cluster's settings.
+func (a *agent) applyStoreSettingsLocked(now protocol.Time, leases *protocol.Leases) {
+	location := leases.ResultStore
+	if location == "" && a.stores.local != nil {
+		location = localLocation
+	}
+	a.host.SetResultStore(now, location)
+	a.host.OldestResultWindow = leases.OldestResultWindow
+}
+
+func (a *agent) getStoreLocked(location string) *resultstore.Store {
+	if location == localLocation {
+		return a.stores.local
+	}
+	if a.stores.shared[location] == nil {
+		a.stores.shared[location] = resultstore.New(location, a.config.getClusterOwner())
+	}
+	return a.stores.shared[location]
+}
+
+// startStoreOperationsLocked starts the queued operations for which there is room.
+func (a *agent) startStoreOperationsLocked() {
+	stores := &a.stores
+	for stores.writeCount < maxStoreOperations {
+		result, found := a.host.TakeWrite()
+		if !found {
+			break
+		}
+		store := a.getStoreLocked(result.Location)
+		a.startOperationLocked(&stores.writeCount, func() { a.writeResult(store, result) })
+	}
+	for stores.removalCount < maxStoreOperations {
+		result, found := a.host.TakeRemoval()
+		if !found {
+			break
+		}
+		store := a.getStoreLocked(result.Location)
+		a.startOperationLocked(&stores.removalCount, func() { a.removeResult(store, result.Name) })
+	}
+	for stores.loadCount < maxStoreOperations {
+		name, read, found := a.host.TakeLoad()
+		if !found {
+			break
+		}
+		a.startOperationLocked(&stores.loadCount, func() { a.loadMissingResult(name, &read) })
+	}
+}
+
+func (a *agent) startOperationLocked(count *int, operation func()) {
+	*count++
+	a.stores.goroutines.Go(func() {
+		operation()
+		a.Update(func(protocol.Time, *core.Host) { *count-- })
+	})
+}
+
+func (a *agent) recordStoreError(message string, err error) {
+	if err == nil || a.stores.ctx.Err() != nil {
+		return
+	}
+	a.Update(func(protocol.Time, *core.Host) { a.stores.errorCount++ })
+	a.stores.errorLog.Do(func() { a.config.Logger.Error(message, "error", err) })
+}
+
+func (a *agent) writeResult(store *resultstore.Store, result core.StoredResult) {
+	ctx, cancel := context.WithTimeout(a.stores.ctx, storeTimeout+blockWriteTime*time.Duration(len(result.Output.Blocks)))
+	defer cancel()
+	err := store.Write(ctx, result.Name, result.Output)
+	if err != nil {
+		a.recordStoreError("cannot write to the result store; completions without a waiting client are delayed", err)
+		wait.Sleep(a.stores.ctx, storeRetryDelay)
+	}
+	a.Update(func(now protocol.Time, host *core.Host) { host.FinishWrite(now, result, err == nil) })
+}
+
+// removeResult leaves the object to a sweep after an error.
+func (a *agent) removeResult(store *resultstore.Store, name resultstore.Name) {
+	ctx, cancel := context.WithTimeout(a.stores.ctx, storeTimeout)
+	defer cancel()
+	a.recordStoreError("cannot remove a result from the result store", store.Remove(ctx, name))
+}
+
+// loadMissingResult also finds what an overlapping process of this worker has stored since loadAllResults.
+func (a *agent) loadMissingResult(name resultstore.Name, read *protocol.Read) {
+	var err error
+	if output, found := a.stores.imported.find(read); found {
+		a.restoreResult(core.StoredResult{Name: name, Output: output})
+	} else if a.stores.local != nil {
+		err = errors.Join(a.loadResult(name), a.loadSavedCaches())
+	}
+	a.recordStoreError("cannot read a result in --data-dir", err)
+	a.Update(func(now protocol.Time, host *core.Host) { host.FinishLoad(now, name, err != nil) })
+}
+
+func (a *agent) restoreResult(result core.StoredResult) {
+	a.Update(func(now protocol.Time, host *core.Host) { host.RestoreResult(now, result) })
+}
+
+// loadResult returns no error for a result that is missing or damaged.
+func (a *agent) loadResult(name resultstore.Name) error {
+	_ = a.stores.local.Prepare(a.stores.ctx) // After an error, Read fails for a missing result.
+	output, err := a.stores.local.Read(a.stores.ctx, name, 0, resultstore.AllBlocks)
+	switch {
+	case err == nil:
+		a.restoreResult(core.StoredResult{Location: localLocation, Name: name, Output: output})
+	case errors.Is(err, resultstore.ErrDamaged):
+		a.recordStoreError("a result in --data-dir is lost", err)
+	case !errors.Is(err, resultstore.ErrAbsent):
+		return err
+	}
+	return nil
+}
+
+// loadAllResults makes the results of earlier processes count toward Limits.MaxUnfetchedBytes, and expire.
+func (a *agent) loadAllResults() {
+	const message = "cannot load the results in --data-dir"
+	a.recordStoreError(message, a.stores.local.VisitNames(a.stores.ctx, func(name resultstore.Name) {
+		a.recordStoreError(message, a.loadResult(name))
+	}))
+	a.recordStoreError(message, a.loadSavedCaches())
+	a.Update(func(protocol.Time, *core.Host) { a.stores.isLoadingAll = false })
+}
+
+// maintainStores loads the data directory, shows at once whether a new shared store is writable, and sweeps.
+func (a *agent) maintainStores(ctx context.Context) {
+	if a.stores.local != nil {
+		a.loadAllResults()
+	}
+	for nextSweep := time.Now(); ctx.Err() == nil; wait.Sleep(ctx, time.Second) {
+		var store *resultstore.Store
+		var oldest protocol.Window
+		a.Update(func(_ protocol.Time, host *core.Host) {
+			if oldest = host.OldestResultWindow; host.GetResultStore() != "" {
+				store = a.getStoreLocked(host.GetResultStore())
+			}
+		})
+		if store != nil {
+			attempt, cancel := context.WithTimeout(ctx, storeTimeout)
+			a.recordStoreError("cannot write to the result store", store.Prepare(attempt))
+			cancel()
+		}
+		if a.stores.local != nil && oldest > 0 && time.Now().After(nextSweep) {
+			nextSweep = time.Now().Add(resultstore.MaxSweepInterval)
+			a.recordStoreError("cannot remove the expired results in --data-dir", a.sweepDataDirectory(ctx, oldest))
+		}
+	}
+}
+
+// sweepDataDirectory includes the results of the cluster's other workers, which may never return.
+func (a *agent) sweepDataDirectory(ctx context.Context, oldest protocol.Window) error {
+	owners, err := os.ReadDir(a.stores.local.GetPath(".."))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, owner := range owners {
+		store := resultstore.New(a.stores.localURL, path.Join(a.config.getLocalRoot(), owner.Name()))
+		err = errors.Join(err, store.RemoveExpired(ctx, oldest))
+	}
+	return err
+}
