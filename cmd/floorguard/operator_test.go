@@ -38,7 +38,7 @@ func writeTenants(t *testing.T, floorRPS int) string {
 }
 
 func checkApply(c *testCluster) {
-	const difference = "~ contract acme/sim: floor_rps 200 -> 350\n+ tenant société: weight 1, require_idempotency_key false\n"
+	const difference = "~ contract acme/sim: floor_rps 200 -> 350\n+ tenant société: weight 1, require_idempotency_key false, opaque_idempotency_keys false\n"
 	c.requireFailure(
 		`the models with live workers are ["sim"]`,
 		"apply",

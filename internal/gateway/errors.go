@@ -116,7 +116,7 @@ var (
 			protocol.CodeRequestIDExpired,
 			http.StatusBadRequest,
 			"the time in this Idempotency-Key is older than request_id_retention, or over an hour ahead; "+
-				"give a key that only has the form of a ULID or UUIDv7 a prefix",
+				"if it only has the form of a ULID or UUIDv7, add a prefix or set the tenant's opaque_idempotency_keys",
 		),
 		protocol.CodeCancelled: newCauseError(
 			protocol.CodeCancelled,

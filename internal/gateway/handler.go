@@ -197,13 +197,18 @@ func (x *exchange) readRequestID() *apiError {
 		if err != nil {
 			return newInvalidRequest(name, "the Idempotency-Key %s", err)
 		}
-		x.Attempt.RequestID = requestID
+		x.setClientRequestID(requestID)
 	case x.view.catalog.GetTenant(x.Attempt.Tenant).RequireIdempotencyKey:
 		return newInvalidRequest(name, "this tenant requires an Idempotency-Key header on every request")
 	default:
 		x.Attempt.RequestID, x.Attempt.GeneratedID = appendGeneratedID(x.idBuffer[:0], x.gateway.getClusterTime()), true
 	}
 	return nil
+}
+
+func (x *exchange) setClientRequestID(requestID []byte) {
+	x.Attempt.RequestID = requestID
+	x.Attempt.OpaqueID = x.view.catalog.GetTenant(x.Attempt.Tenant).OpaqueIdempotencyKeys
 }
 
 // readBody charges the body to the in-floor lane if any contract of the tenant could cover it.
@@ -323,7 +328,7 @@ func (x *exchange) serveLookup(requestID []byte, query string) *apiError {
 		return newInvalidRequest("request_id", "the request ID %s", err)
 	}
 	kind := lifecycle.KindLookup
-	x.Attempt.RequestID = requestID
+	x.setClientRequestID(requestID)
 	x.Async = x.conn.GetHeader().IsHead() // HEAD must not count as fetching the result.
 	if x.conn.GetHeader().IsDelete() {
 		kind, x.Wait = lifecycle.KindCancel, cancelWait

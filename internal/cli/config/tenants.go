@@ -35,6 +35,7 @@ type Tenant struct {
 	// Weight is the tenant's relative share of best-effort capacity. Zero means 1.
 	Weight                uint32     `yaml:"weight,omitempty" json:"weight,omitempty"`
 	RequireIdempotencyKey bool       `yaml:"require_idempotency_key,omitempty" json:"require_idempotency_key,omitempty"`
+	OpaqueIdempotencyKeys bool       `yaml:"opaque_idempotency_keys,omitempty" json:"opaque_idempotency_keys,omitempty"`
 	Contracts             []Contract `yaml:"contracts,omitempty" json:"contracts,omitempty"`
 }
 

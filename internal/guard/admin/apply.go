@@ -72,6 +72,7 @@ func buildApplyCommand(body ApplyRequest, gateways []guard.GatewayContact) (cont
 			Name:                  tenant.Name,
 			Weight:                tenant.Weight,
 			RequireIdempotencyKey: tenant.RequireIdempotencyKey,
+			OpaqueIdempotencyKeys: tenant.OpaqueIdempotencyKeys,
 		}
 		for _, contract := range tenant.Contracts {
 			specs[index].Contracts = append(specs[index].Contracts, control.ContractSpec{
@@ -174,7 +175,11 @@ func listTenantFields(tenant *catalog.Tenant) []field {
 	if tenant == nil || tenant.Deleted {
 		return nil
 	}
-	return []field{{"weight", tenant.Weight}, {"require_idempotency_key", tenant.RequireIdempotencyKey}}
+	return []field{
+		{"weight", tenant.Weight},
+		{"require_idempotency_key", tenant.RequireIdempotencyKey},
+		{"opaque_idempotency_keys", tenant.OpaqueIdempotencyKeys},
+	}
 }
 
 func listContractFields(contract *catalog.Contract) []field {

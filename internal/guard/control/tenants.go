@@ -29,6 +29,7 @@ type TenantSpec struct {
 	Name                  string
 	Weight                uint32 // 0 means 1
 	RequireIdempotencyKey bool
+	OpaqueIdempotencyKeys bool
 	Contracts             []ContractSpec
 }
 
@@ -109,8 +110,12 @@ func putTenants(
 			Name:                  spec.Name,
 			Weight:                max(spec.Weight, 1),
 			RequireIdempotencyKey: spec.RequireIdempotencyKey,
+			OpaqueIdempotencyKeys: spec.OpaqueIdempotencyKeys,
 		}
 		existing := findActiveTenant(current, spec.Name)
+		if existing != nil && existing.OpaqueIdempotencyKeys && !tenant.OpaqueIdempotencyKeys {
+			return nil, fmt.Errorf("tenant %q must keep opaque_idempotency_keys: true, or a retry could run twice", spec.Name)
+		}
 		if existing != nil {
 			tenant.ID, tenant.Shard = existing.ID, existing.Shard
 		} else {

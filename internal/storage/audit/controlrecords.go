@@ -54,7 +54,8 @@ func describeEntities(before *catalog.Catalog, change *catalog.Change) (records 
 		records = append(
 			records,
 			rareRecord{"tenant", tenant.ID, 0, []field{{"shard", tenant.Shard}, {"weight", tenant.Weight},
-				{"require_idempotency_key", tenant.RequireIdempotencyKey}, {"deleted", tenant.Deleted}, actor}},
+				{"require_idempotency_key", tenant.RequireIdempotencyKey},
+				{"opaque_idempotency_keys", tenant.OpaqueIdempotencyKeys}, {"deleted", tenant.Deleted}, actor}},
 		)
 	}
 	if moving := change.Ownerships.FindMoving(); moving != nil {

@@ -77,6 +77,8 @@ type Tenant struct {
 	Shard                 protocol.ShardID
 	Weight                uint32 // its share of best-effort capacity
 	RequireIdempotencyKey bool
+	// OpaqueIdempotencyKeys never returns to false: keys are stored without the time by which they would be looked up.
+	OpaqueIdempotencyKeys bool
 	Deleted               bool
 }
 
@@ -86,7 +88,7 @@ func (t *Tenant) Code(c *codec.Coder) {
 	codec.String(c, &t.Name)
 	codec.Uint(c, &t.Shard)
 	codec.Uint(c, &t.Weight)
-	codec.Flags(c, &t.RequireIdempotencyKey, &t.Deleted)
+	codec.Flags(c, &t.RequireIdempotencyKey, &t.Deleted, &t.OpaqueIdempotencyKeys)
 }
 
 // IsPlaceholder reports whether the tenant only reserves the ID of one that a restore has lost.
