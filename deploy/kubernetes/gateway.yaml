@@ -40,6 +40,8 @@ spec:
           resources: {requests: {cpu: "1", memory: 2Gi}}
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+          # The AWS_* variables for the setting result_store.
+          envFrom: [{secretRef: {name: result-store, optional: true}}]
           securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
           livenessProbe: {httpGet: {path: /healthz, port: ops}, failureThreshold: 6}
           readinessProbe: {httpGet: {path: /readyz, port: ops}, periodSeconds: 1, failureThreshold: 2}

@@ -8,7 +8,7 @@ spec:
   selector: {app: floorguard, role: worker}
   ports: [{name: node, port: 7200}]
 ---
-# A replaced pod keeps its name and its volume, so it serves the results that its predecessor saved.
+# A replaced pod keeps its name and its volume, so it serves the results that its predecessor stored.
 apiVersion: apps/v1
 kind: StatefulSet
 metadata: {name: worker}
@@ -26,7 +26,7 @@ spec:
       automountServiceAccountToken: false
       securityContext: {runAsNonRoot: true, runAsUser: 65532, fsGroup: 65532, fsGroupChangePolicy: OnRootMismatch}
       # Longer than --shutdown-timeout plus --result-retention, plus the longer of the two for outages.
-      # Run "floorguard worker drain" before a scale-down.
+      # Without the setting result_store, run "floorguard worker drain" before a scale-down.
       terminationGracePeriodSeconds: 1820
       containers:
         - name: worker
@@ -48,6 +48,8 @@ spec:
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
+          # The AWS_* variables for the setting result_store.
+          envFrom: [{secretRef: {name: result-store, optional: true}}]
           securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
           livenessProbe: {httpGet: {path: /healthz, port: ops}, failureThreshold: 6}
           readinessProbe: {httpGet: {path: /readyz, port: ops}, periodSeconds: 1, failureThreshold: 2}

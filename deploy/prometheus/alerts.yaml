@@ -109,6 +109,15 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} has under 1 GiB free or fills within 6 hours"
           runbook: docs/runbooks.md#floorguarddiskfilling
+      - alert: FloorguardResultStoreFailing
+        expr: >-
+          increase(floorguard_worker_result_store_errors_total[1m]) > 0
+          or increase(floorguard_gateway_result_store_errors_total[1m]) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use the result store"
+          runbook: docs/runbooks.md#floorguardresultstorefailing
       - alert: FloorguardCertificateExpiring
         expr: floorguard_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -174,6 +174,19 @@ tests:
             exp_annotations:
               summary: The disk of g has under 1 GiB free or fills within 6 hours
               runbook: docs/runbooks.md#floorguarddiskfilling
+  - interval: 15s
+    input_series:
+      - {series: 'floorguard_worker_result_store_errors_total{instance="w"}', values: 0+1x40}
+      - {series: 'floorguard_gateway_result_store_errors_total{instance="g"}', values: 0 1x40}
+    alert_rule_test:
+      - {alertname: FloorguardResultStoreFailing, eval_time: 1m}
+      - alertname: FloorguardResultStoreFailing
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: w}
+            exp_annotations:
+              summary: w cannot use the result store
+              runbook: docs/runbooks.md#floorguardresultstorefailing
   - interval: 1m
     input_series:
       - {series: 'floorguard_certificate_expiry_timestamp_seconds{instance="g"}', values: 2592600x30}

@@ -25,7 +25,10 @@ func newClusterConfig(t *testing.T, directory, clusterID, name string) *Config {
 	authority, err := pki.NewAuthority(clusterID)
 	require.NoError(t, err)
 	credentialDirectory := t.TempDir()
-	require.NoError(t, authority.Issue(credentialDirectory, pki.Identity{Role: pki.RoleWorker, Name: "w"}, pki.DefaultValidity))
+	require.NoError(
+		t,
+		authority.Issue(credentialDirectory, pki.Identity{Role: pki.RoleWorker, Name: "w"}, pki.DefaultValidity),
+	)
 	credentials, err := pki.Load(credentialDirectory)
 	require.NoError(t, err)
 	config := newTestConfig(nil, credentials)
@@ -63,7 +66,13 @@ func storeResult(a *agent, body string) {
 // readOutput returns the answer to a Read of testName, with 5 billed completion tokens unless change says otherwise.
 func readOutput(a *agent, changes ...func(*protocol.Read)) protocol.Chunk {
 	replies := workertest.NewReplies()
-	read := protocol.Read{Worker: a.host.GetWorkers()[0].Incarnation, Ticket: 1, Tenant: 1, Window: 100, CompletionTokens: 5}
+	read := protocol.Read{
+		Worker:           a.host.GetWorkers()[0].Incarnation,
+		Ticket:           1,
+		Tenant:           1,
+		Window:           100,
+		CompletionTokens: 5,
+	}
 	for _, change := range changes {
 		change(&read)
 	}
@@ -187,7 +196,11 @@ func TestSavedResultsOfRelease031MoveToTheStore(t *testing.T) {
 		config := newClusterConfig(t, t.TempDir(), "cluster", "w")
 		path := filepath.Join(config.DataDirectory, prefix+config.getOwnerHash()+"-18c-1f-count-0")
 		writeReleasedFile(t, path, "saved", testName.Window)
-		require.Equal(t, protocol.ChunkExpired, readOutput(openAgent(t, newClusterConfig(t, config.DataDirectory, "second", "w"))).Kind)
+		require.Equal(
+			t,
+			protocol.ChunkExpired,
+			readOutput(openAgent(t, newClusterConfig(t, config.DataDirectory, "second", "w"))).Kind,
+		)
 		requireOutput(t, openAgent(t, config), "saved")
 		require.NoFileExists(t, path)
 		if prefix == "unfetched-results-" {
@@ -230,7 +243,11 @@ func openImportingAgent(t *testing.T, path string) *agent {
 
 func TestLegacyResultsSurviveTheStartOfAnotherClustersWorker(t *testing.T) {
 	directory, path := writeLegacyFile(t)
-	require.Equal(t, protocol.ChunkExpired, readOutput(openAgent(t, newClusterConfig(t, directory, "second", "other"))).Kind)
+	require.Equal(
+		t,
+		protocol.ChunkExpired,
+		readOutput(openAgent(t, newClusterConfig(t, directory, "second", "other"))).Kind,
+	)
 	requireOutput(t, openImportingAgent(t, path), "old")
 }
 

@@ -56,7 +56,10 @@ func TestDrainedWorkerExitsAtOnceWithASharedStore(t *testing.T) {
 	terminate()
 	require.NoError(t, <-exited)
 	require.Empty(t, listResultFiles(directory))
-	store := resultstore.New(guards.resultStore, resultstore.GetClusterOwner(guards.authority.Issue(pki.RoleWorker, "w").GetClusterID()))
+	store := resultstore.New(
+		guards.resultStore,
+		resultstore.GetClusterOwner(guards.authority.Issue(pki.RoleWorker, "w").GetClusterID()),
+	)
 	_, err := store.Read(t.Context(), resultstore.Name{Ticket: 1}, 0, 1)
 	require.NoError(t, err)
 }

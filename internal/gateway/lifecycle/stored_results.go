@@ -39,7 +39,8 @@ type storeFetch struct {
 
 // beginStoreFetch reports whether a shared store may have the request's result.
 func (w *WorkerClient) beginStoreFetch(request *Request, isFinal bool) bool {
-	if request.Status.Outcome.Cause != protocol.CodeNone || len(w.catalog.ListSharedResultStores(request.Status.Window)) == 0 {
+	if request.Status.Outcome.Cause != protocol.CodeNone ||
+		len(w.catalog.ListSharedResultStores(request.Status.Window)) == 0 {
 		return false
 	}
 	w.unlinkCall(request)

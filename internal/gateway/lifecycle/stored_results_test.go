@@ -20,7 +20,9 @@ func startFetchWithStore(t *testing.T, liveness catalog.Liveness) (*harness, *Re
 	h := newHarness(t, 1, RouteAuto)
 	worker := *h.state.GetWorker(1)
 	worker.Liveness = liveness
-	h.publish(catalog.Change{ResultStores: []catalog.ResultStore{{URL: "s3://results"}}, Workers: []catalog.Worker{worker}})
+	h.publish(
+		catalog.Change{ResultStores: []catalog.ResultStore{{URL: "s3://results"}}, Workers: []catalog.Worker{worker}},
+	)
 	return h, h.startFetch(newRequest(assuredTenant))
 }
 

@@ -53,7 +53,7 @@ func encodeBlocks(destination io.Writer, key string, output Output) error {
 	return nil
 }
 
-// decodeBlocks verifies stored, which starts at block firstIndex of an object of objectBytes. The result aliases stored.
+// decodeBlocks verifies stored, which starts at block firstIndex of an object of objectBytes. It copies no data.
 func decodeBlocks(stored []byte, key string, objectBytes, firstIndex uint64) (Output, error) {
 	blockCount := (objectBytes + storedBlockBytes - 1) / storedBlockBytes
 	output := Output{Length: objectBytes - blockCount*trailerBytes}

@@ -66,7 +66,12 @@ func checkStore(t *testing.T, url string) {
 	_, err := newPreparedStore(t, url, "cluster-2").Read(ctx, testName, 0, 1)
 	require.ErrorIs(t, err, ErrAbsent)
 
-	names := []Name{{Window: testName.Window - 1000}, {Window: testName.Window - 1}, testName, {Window: testName.Window + 1}}
+	names := []Name{
+		{Window: testName.Window - 1000},
+		{Window: testName.Window - 1},
+		testName,
+		{Window: testName.Window + 1},
+	}
 	for _, name := range names {
 		require.NoError(t, store.Write(ctx, name, newOutput(1)))
 	}

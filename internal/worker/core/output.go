@@ -30,6 +30,8 @@ type output struct {
 	// location is the store that has the output. hasPendingWrite says that a write is queued or in progress.
 	location        string
 	hasPendingWrite bool
+	// objectBytes is the charge for its object.
+	objectBytes int
 
 	// timer is in outputStore.expiries, and overdueTimer in outputStore.overdue, but never both.
 	timer, overdueTimer timerheap.Timer[output]

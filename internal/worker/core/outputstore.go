@@ -127,7 +127,8 @@ func (s *outputStore) startRetention(now protocol.Time, finished *output, durati
 	finished.Expiry, finished.appliedExtension = now.Add(duration), s.extension
 	finished.storeAt = now.Add(storeDelay)
 	deadline := finished.Expiry
-	if finished.Stream || finished.getLength() > maxPushBytes { // A gateway may have to read it, even with a short retention.
+	if finished.Stream ||
+		finished.getLength() > maxPushBytes { // A gateway may have to read it, even with a short retention.
 		deadline = max(deadline, now.Add(readTimeout))
 	}
 	s.scheduleCheck(finished, deadline)
@@ -153,7 +154,7 @@ func (s *outputStore) charge(finished *output, byteCount int) {
 
 func (s *outputStore) remove(removed *output) {
 	if removed.job == nil {
-		s.charge(removed, -removed.getLength()-outputOverheadBytes)
+		s.charge(removed, -removed.getLength()-outputOverheadBytes-removed.objectBytes)
 		s.expiries.Cancel(&removed.timer)
 		s.overdue.Cancel(&removed.overdueTimer)
 		s.releaseStoredCopy(removed)
@@ -349,7 +350,9 @@ func (h *Host) HasActiveReader(now protocol.Time) bool {
 
 // HasActiveReaderOfUnstoredOutput is HasActiveReader for the outputs that are in no store.
 func (h *Host) HasActiveReaderOfUnstoredOutput(now protocol.Time) bool {
-	return h.store.containsOutput(func(stored *output) bool { return stored.location == "" && stored.hasActiveReader(now) })
+	return h.store.containsOutput(
+		func(stored *output) bool { return stored.location == "" && stored.hasActiveReader(now) },
+	)
 }
 
 func (o *output) hasActiveReader(now protocol.Time) bool {

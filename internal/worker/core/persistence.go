@@ -13,8 +13,12 @@ import (
 // A result that no client is waiting for is copied to the result store, and stays in memory too. The Host queues the
 // operations, and its driver carries them out. A location is the driver's name of a store, or "" for none.
 
-// storeDelay is the time after a completion without its Ack at which the gateway counts as gone.
-const storeDelay = 3 * time.Second
+const (
+	// storeDelay is the time after a completion without its Ack at which the gateway counts as gone.
+	storeDelay = 3 * time.Second
+	// objectOverheadBytes is charged for a stored result, so that small ones exhaust no disk's blocks or inodes.
+	objectOverheadBytes = 8 << 10
+)
 
 // StoredResult is a result and the location that has it, or is to get it.
 type StoredResult struct {
@@ -88,6 +92,10 @@ func (s *outputStore) queueWrite(stored *output) {
 		return
 	}
 	stored.needsStore = true
+	if s.location != "" && stored.objectBytes == 0 {
+		stored.objectBytes = objectOverheadBytes
+		s.charge(stored, objectOverheadBytes)
+	}
 	if s.location != "" && stored.location != s.location && !stored.hasPendingWrite {
 		stored.hasPendingWrite = true
 		s.unstoredCount++

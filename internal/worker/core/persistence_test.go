@@ -145,6 +145,20 @@ func TestJobThatWaitsForTheStoreFailsUnbilled(t *testing.T) {
 	}
 }
 
+func TestOutageOfTheStoreBoundsATenantsSmallResults(t *testing.T) {
+	limits := core.NewDefaultLimits()
+	limits.MaxUnfetchedBytes = 16 << 20
+	f, id := newFixture(limits, 1, 0), uint64(0)
+	f.host.SetResultStore(f.now, "store")
+	for len(f.Results) == 0 {
+		id++
+		f.runJob(id, []byte("a"))
+	}
+	require.Equal(t, protocol.CodeResultStorageFull, f.Results[id].Outcome.Cause)
+	require.Less(t, f.host.CountUnstoredResults(), 1024)
+	require.True(t, f.runJob(id+1, []byte("a"), withWaitingClient).Outcome.Billed)
+}
+
 func TestResultsFollowAChangeOfTheStore(t *testing.T) {
 	f := newStoringFixture()
 	f.sendDispatch(1)
@@ -174,7 +188,11 @@ func newStoredResult(body string, window protocol.Window) core.StoredResult {
 
 func (f *fixture) readTicket(tenant protocol.TenantID, window protocol.Window) string {
 	f.LastChunk = protocol.Chunk{}
-	f.host.HandleRead(f.now, f.Session, &protocol.Read{Worker: f.worker.Incarnation, Ticket: 1, Tenant: tenant, Window: window})
+	f.host.HandleRead(
+		f.now,
+		f.Session,
+		&protocol.Read{Worker: f.worker.Incarnation, Ticket: 1, Tenant: tenant, Window: window},
+	)
 	return string(f.LastChunk.Data)
 }
 
