@@ -18,9 +18,9 @@ var (
 	errInvalidToken  = &Error{http.StatusUnauthorized, "the admin token is missing, unknown or revoked"}
 	errReadOnlyToken = &Error{http.StatusForbidden, "the admin token is read-only"}
 	errStaleCatalog  = &Error{http.StatusServiceUnavailable,
-		"this guard has no contact with a majority of the control group, so it cannot check the admin token. " +
-			"It still serves its status to an operator certificate (cert issue --role operator --name operator), " +
-			"and --data-dir reads its audit log"}
+		"this guard cannot check the admin token until a majority of the control group is running and connected. " +
+			"Meanwhile status needs an operator certificate (cert issue --role operator --name operator), " +
+			"and the audit log needs --data-dir"}
 )
 
 // requireToken admits a request that has a valid admin token and a valid query.
