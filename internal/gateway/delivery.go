@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/floorguard/floorguard/internal/gateway/lifecycle"
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -29,6 +30,10 @@ type streamTail struct {
 	partialEvent []byte
 	// isMidEvent says that a part of an event above maxPartialEventBytes was written.
 	isMidEvent bool
+	// hasStartedStream says that the head was written. writtenAt is the time of the last write, to within
+	// keepaliveCheckInterval.
+	hasStartedStream bool
+	writtenAt        time.Duration
 }
 
 // GetOutputRoom implements lifecycle.Output.
@@ -78,9 +83,7 @@ func (x *exchange) writeEvents(data []byte) {
 	if !x.HasDeliveredContent {
 		x.conn.MarkOutput()
 	}
-	if x.StreamedBytes == 0 {
-		x.startStream(&x.gateway.scratch)
-	}
+	x.startStream(&x.gateway.scratch)
 	if len(x.partialEvent) > 0 {
 		data = append(x.partialEvent, data...)
 	}
@@ -94,25 +97,32 @@ func (x *exchange) writeEvents(data []byte) {
 	}
 	if end > 0 {
 		x.conn.WriteChunk(data[:end])
-		x.isMidEvent = isTooLarge
+		x.isMidEvent, x.writtenAt = isTooLarge, x.gateway.nextKeepaliveCheck-keepaliveCheckInterval
 	}
 	x.partialEvent = append([]byte(nil), data[end:]...)
 }
 
+// startStream writes the head, once.
 func (x *exchange) startStream(scratch *responseScratch) {
+	if x.hasStartedStream {
+		return
+	}
+	x.hasStartedStream = true
 	x.startHeaders(&scratch.headers, "text/event-stream")
 	scratch.headers.add("Cache-Control", "no-cache")
 	scratch.headers.add("X-Accel-Buffering", "no")
 	x.conn.StartStream(scratch.headers)
 }
 
+// endStream aborts the response if an event is incomplete, so that the client discards that instead of parsing it.
 func (x *exchange) endStream(code string, lastEvent []byte) {
 	x.gateway.metrics.countResponse(code)
 	if x.isMidEvent {
-		x.conn.WriteChunk(eventEnd)
+		x.conn.EndResponse(false)
+	} else {
+		x.conn.WriteChunk(lastEvent)
+		x.conn.EndStream()
 	}
-	x.conn.WriteChunk(lastEvent)
-	x.conn.EndStream()
 	x.conn = nil
 }
 

@@ -33,6 +33,7 @@ func (g *gateway) unlock() {
 func (g *gateway) finishRound() time.Duration {
 	now := g.lock()
 	next := g.machine.Advance(now)
+	g.sendKeepalives(now)
 	g.dirty, g.flushing = g.flushing, g.dirty
 	list := &g.flushing
 	g.dirty.round = list.round + 1

@@ -173,6 +173,8 @@ type gateway struct {
 	loop     *eventloop.Loop
 	// flushing is the output that the current round writes.
 	flushing flushList
+	// nextKeepaliveCheck, under the mutex, is when sendKeepalives next looks for idle streams.
+	nextKeepaliveCheck time.Duration
 	// peers ends the connections to guards and workers, which outlive the graceful shutdown.
 	peers      context.Context
 	goroutines sync.WaitGroup

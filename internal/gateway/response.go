@@ -164,7 +164,7 @@ func (x *exchange) writeError(scratch *responseScratch, failure *apiError) {
 		x.endBody(failure.code)
 		return
 	}
-	if x.StreamedBytes > 0 {
+	if x.hasStartedStream {
 		x.endStream(failure.code, append(append([]byte("data: "), gjson.GetBytes(body, "@ugly").Raw...), "\n\n"...))
 		return
 	}
@@ -245,9 +245,7 @@ func (g *gateway) Finish(request *lifecycle.Request) {
 	case x.Kind != lifecycle.KindExecute:
 		x.writeSuccess(&g.scratch, x.renderStatus())
 	case x.Attempt.Stream:
-		if x.StreamedBytes == 0 {
-			x.startStream(&g.scratch)
-		}
+		x.startStream(&g.scratch)
 		x.endStream(successLabel, []byte("data: [DONE]\n\n"))
 	default:
 		x.writeSuccess(&g.scratch, x.Response)

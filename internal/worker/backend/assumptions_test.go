@@ -30,10 +30,12 @@ func TestServerWideIdentifiersAreRemoved(t *testing.T) {
 
 func TestOutputLimitCannotBeOverridden(t *testing.T) {
 	for body, expected := range map[string]string{
-		`{"max_tokens":2,"n_predict":9,"n_cmpl":3}`:                  `{"max_tokens":2}`,
-		`{"max_tokens":2,"max_completion_tokens":-1,"Max_Tokens":9}`: `{"max_tokens":2}`,
-		`{"max_tokens":9,"max_completion_tokens":2}`:                 `{"max_tokens":2}`,
-		`{"n_predict":9}`: `{"n_predict":9}`,
+		`{"max_tokens":2,"n_predict":9}`:              `{"max_tokens":2}`,
+		`{"max_tokens":2,"max_completion_tokens":-1}`: `{"max_tokens":2}`,
+		`{"max_tokens":9,"max_completion_tokens":2}`:  `{"max_tokens":2}`,
+		`{"max_tokens":9,"n_predict":2}`:              `{"max_tokens":9,"n_predict":2}`,
+		`{"max_tokens":9,"n_predict":-1}`:             `{"max_tokens":9}`,
+		`{"n_predict":9}`:                             `{"n_predict":9}`,
 	} {
 		job := new(core.Job)
 		job.Size.MaxTokens = uint32(gjson.Get(body, "max_tokens").Uint())
@@ -73,7 +75,7 @@ func TestLlamaServerKeepsTheOutputLimit(t *testing.T) {
 	t.Parallel()
 	config, _ := startLlamaServer(t)
 	f := startFixture(t, config, 2, time.Second)
-	for _, fields := range []string{`"n_predict":20`, `"n_cmpl":2`} {
+	for _, fields := range []string{`"n_predict":20`, `"n_predict":-1`} {
 		f.lastID++
 		dispatch := workertest.NewDispatch(f.backend.worker.Incarnation, f.lastID, llamaChat+`"max_tokens":2,`+fields+`}`)
 		dispatch.Size.MaxTokens = 2

@@ -46,7 +46,7 @@ func TestRequestIsRewritten(t *testing.T) {
 			)+`","key":"`+request.Header.Get("Authorization")+`","body":`+readBody(request)+`}`)
 	}, nil)
 	config.URL += "/v1/"
-	body := `{"model":"m","priority":-9,"Priority":-9,"pri\u006frity":-9,"service_tier":"priority","seed":12345678901234567890,"prompt":"<ü>"}`
+	body := `{"model":"m","priority":-9,"pri\u006frity":-9,"service_tier":"priority","seed":12345678901234567890,"prompt":"<ü>"}`
 	f := startFixture(t, config, 1, 0)
 	result, _ := f.runChat(body)
 	require.Equal(

@@ -34,7 +34,7 @@ func newEmbeddingBatch(request *rewrittenRequest, job *core.Job) *embeddingBatch
 		return nil
 	}
 	batch := new(embeddingBatch)
-	batch.fields, _ = parseObject(request.body, func(string) bool { return true }) // rewriteRequest has encoded it.
+	batch.fields = parseObject(request.body)
 	list := gjson.Parse(batch.fields.getField("input"))
 	if !list.IsArray() {
 		return nil
@@ -62,15 +62,12 @@ func (b *Backend) sendNextPart(c *call) {
 	batch.fields.setField("input", "["+strings.Join(batch.inputs[:inputCount], ",")+"]")
 	batch.inputs = batch.inputs[inputCount:]
 	part.body = batch.fields.encodeObject()
-	handler := &partRelay{relay{backend: b, call: c, request: &part, counter: newTokenCounter(&part)}, inputCount}
+	handler := &partRelay{relay{backend: b, call: c, request: &part, counter: newTokenCounter(&part)}}
 	b.client.sendMessage(&c.exchange, &part.message, handler)
 }
 
 // partRelay is the relay of one part.
-type partRelay struct {
-	relay
-	inputCount int
-}
+type partRelay struct{ relay }
 
 func (r *partRelay) HandleEnd(err error) { go r.finishPart(err) }
 
@@ -86,7 +83,7 @@ func (r *partRelay) finishPart(err error) {
 	batch.tokens.IsEstimated = batch.tokens.IsEstimated || completion.Tokens.IsEstimated
 	response := aliasString(completion.Body)
 	data := gjson.Get(response, "data")
-	err = batch.addRows(data, r.inputCount, b.maxOutputBytes)
+	err = batch.addRows(data, b.maxOutputBytes)
 	b.driver.Update(func(now protocol.Time, _ *core.Host) {
 		b.recordPart(now, c)
 		if c.isCancelled {
@@ -104,7 +101,7 @@ func (r *partRelay) finishPart(err error) {
 }
 
 // addRows takes the "data" of one part, whose indexes start at 0.
-func (e *embeddingBatch) addRows(data gjson.Result, inputCount, maxBytes int) error {
+func (e *embeddingBatch) addRows(data gjson.Result, maxBytes int) error {
 	firstIndex := e.rowCount
 	for _, row := range data.ForEach {
 		index := gjson.Get(row.Raw, "index")
@@ -117,9 +114,7 @@ func (e *embeddingBatch) addRows(data gjson.Result, inputCount, maxBytes int) er
 		e.rows.addBlock(replaceValue(row.Raw, index, strconv.Itoa(firstIndex+int(index.Int()))))
 		e.rowCount++
 	}
-	if e.rowCount != firstIndex+inputCount {
-		return errors.New("the server's count of embeddings differs from that of the inputs")
-	} else if e.rows.byteCount > maxBytes {
+	if e.rows.byteCount > maxBytes {
 		return errOutputTooLarge
 	}
 	return nil

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -107,8 +106,7 @@ func (b *Backend) sendCall(c *call, body []byte) {
 		return
 	}
 	if err != nil {
-		errorBody := b.normalizeError([]byte(err.Error()), http.StatusBadRequest)
-		go b.endCall(c, core.Completion{BackendStatus: http.StatusBadRequest, Body: errorBody})
+		go b.endCall(c, b.describeInvalidRequest(err))
 		return
 	}
 	if c.batch = newEmbeddingBatch(&c.request, c.job); c.batch != nil {

@@ -10,9 +10,9 @@ import (
 
 // document is a unary response or one event. Its members are located in one pass and not decoded.
 type document struct {
-	object                  string
-	members                 []documentMember
-	choices, usage, timings gjson.Result
+	object                        string
+	members                       []documentMember
+	choices, data, usage, timings gjson.Result
 	// isPromptProgress marks an event with which llama.cpp reports a batch of the prompt.
 	isPromptProgress bool
 }
@@ -38,6 +38,8 @@ func (d *document) parse(data []byte) error {
 		switch name {
 		case "choices":
 			d.choices = gjson.Parse(value)
+		case "data":
+			d.data = gjson.Parse(value)
 		case "usage":
 			d.usage = gjson.Parse(value)
 		case "timings":
@@ -63,11 +65,6 @@ func (d *document) parse(data []byte) error {
 func (d *document) isOllamaToolCall() bool {
 	return d.choices.Get("0.finish_reason").Str == "tool_calls" &&
 		gjson.Get(d.object, "system_fingerprint").Str == "fp_ollama"
-}
-
-// hasEmbedding reports whether the first row of "data" has an embedding.
-func (d *document) hasEmbedding() bool {
-	return gjson.Get(d.object, "data.0.embedding").Type != gjson.Null
 }
 
 // edits are changes to the members of a document. model, usage and choices are JSON values, or "" for no change.

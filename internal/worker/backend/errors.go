@@ -157,6 +157,16 @@ func (b *Backend) describeFailure(c *call, err error, hasContent bool) core.Comp
 	return completion
 }
 
+// describeInvalidRequest returns the completion of a request that the worker itself refuses.
+func (b *Backend) describeInvalidRequest(err error) core.Completion {
+	details := map[string]string{"message": err.Error()}
+	if refused, isField := errors.AsType[*fieldError](err); isField {
+		details["param"] = refused.name
+	}
+	body, _ := encodeJSON(details) // Strings always encode.
+	return core.Completion{BackendStatus: http.StatusBadRequest, Body: b.normalizeError(body, http.StatusBadRequest)}
+}
+
 // translateError returns core.Completion's BackendStatus and Body. The text of a 5xx, or of any error after generated
 // content, may quote output that is not billed, so only that of another 4xx is forwarded.
 func (b *Backend) translateError(c *call, reported *serverError, hasContent bool) (backendStatus uint16, body []byte) {

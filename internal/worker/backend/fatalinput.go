@@ -76,7 +76,9 @@ func (o *jsonObject) checkFatalInputs(p *profile, endpoint protocol.Endpoint) er
 	if err := o.checkSamplingRanges(llamaCppSamplingRanges); err != nil {
 		return err
 	}
-	o.limitDRYPenalty(p)
+	if err := o.checkDRYPenalty(p); err != nil {
+		return err
+	}
 	return o.prepareConstrainedSampling()
 }
 

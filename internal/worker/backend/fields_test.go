@@ -2,6 +2,7 @@ package backend
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -16,15 +17,36 @@ import (
 
 func TestOnlyListedFieldsAreForwarded(t *testing.T) {
 	b := &Backend{config: Config{ExtraFields: []string{"custom"}}}
-	const body = `{"kv_transfer_params":{},"session_params":{},"lora":[],"bootstrap_host":"a","chat_template":"a",` +
-		`"custom_logit_processor":"a","Tools":[],"added_next_year":1,"custom":1,"top_k":1}`
+	const body = `{"store":true,"metadata":{"a":"b"},"service_tier":"priority","id_slot":1,"added_next_year":null,` +
+		`"custom":1,"top_k":1,"stop_regex":["[0-9]+","a|b"],"embed_dtype":"float16"}`
 	request, err := b.rewriteRequest(new(profile), &call{job: new(core.Job)}, []byte(body))
 	require.NoError(t, err)
-	require.Equal(t, `{"custom":1,"top_k":1}`, string(request.body))
+	require.Equal(t, `{"custom":1,"embed_dtype":"float16","stop_regex":["[0-9]+","a|b"],"top_k":1}`, string(request.body))
+}
+
+func TestFieldThatCannotBeForwardedIsRefusedByName(t *testing.T) {
+	f := startFixture(t, startMock(t, func(http.ResponseWriter, *http.Request) {
+		t.Error("the server got a refused request")
+	}, nil), 1, 0)
+	for fields, name := range map[string]string{
+		`"kv_transfer_params":{}`: "kv_transfer_params", `"session_params":{}`: "session_params", `"lora":[]`: "lora",
+		`"bootstrap_host":"a"`: "bootstrap_host", `"chat_template":"a"`: "chat_template", `"Tools":[]`: "Tools",
+		`"custom_logit_processor":"a"`: "custom_logit_processor", `"added_next_year":false`: "added_next_year",
+		`"stream":true,"stream_options":{"other":1}`: "stream_options.other",
+		`"n_cmpl":2`: "n_cmpl", `"Max_Tokens":9`: "Max_Tokens", `"Priority":-9`: "Priority",
+		`"encoding_format":"bytes"`:  "encoding_format",
+		`"stop_regex":"(a|a)*b"`:     "stop_regex",
+		`"stop_regex":["a",".*.*b"]`: "stop_regex",
+	} {
+		result, _ := f.runChat(`{` + fields + `}`)
+		assert.EqualValues(t, http.StatusBadRequest, result.Outcome.BackendStatus, fields)
+		assert.Equal(t, name, gjson.GetBytes(result.Body, "error.param").Str, fields)
+		assert.Contains(t, gjson.GetBytes(result.Body, "error.message").Str, name)
+	}
 }
 
 func TestMembersOfARequestTakeNoMemory(t *testing.T) {
-	members := strings.Repeat(`"":0,"n":1,`, 100_000)
+	members := strings.Repeat(`"":null,"store":1,`, 100_000)
 	body := []byte(`{` + members + `"stream_options":{` + members + `"include_usage":true}}`)
 	byteCount := measureAllocatedBytes(func() {
 		_, err := new(Backend).rewriteRequest(new(profile), &call{job: &core.Job{Stream: true}}, body)

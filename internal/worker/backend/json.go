@@ -48,16 +48,10 @@ type jsonObject []jsonMember
 
 type jsonMember struct{ name, value string }
 
-// parseObject returns the members of the JSON object in data, if that is one, whose names isKept accepts. They refer
-// to data. Each name appears once, so the tenant does not choose the length of the result.
-func parseObject(data []byte, isKept func(name string) bool) (members jsonObject, isObject bool) {
-	members = make(jsonObject, 0, usualMemberCount)
-	isObject = scanObject(data, func(name, _, value string) {
-		if isKept(name) {
-			members.setField(name, value)
-		}
-	})
-	return members, isObject
+// parseObject returns the members of a JSON object that the worker has encoded. They refer to data.
+func parseObject(data []byte) (members jsonObject) {
+	scanObject(data, func(name, _, value string) { members.setField(name, value) })
+	return members
 }
 
 // getField returns the JSON value of a field, or "".

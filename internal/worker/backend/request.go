@@ -1,8 +1,6 @@
 package backend
 
 import (
-	"bytes"
-	"errors"
 	"slices"
 	"strconv"
 	"strings"
@@ -35,9 +33,9 @@ type rewrittenRequest struct {
 // It removes duplicate and escaped spellings of a key. The result does not refer to body.
 func (b *Backend) rewriteRequest(p *profile, c *call, body []byte) (request rewrittenRequest, err error) {
 	job := c.job
-	fields, isObject := parseObject(bytes.TrimPrefix(body, []byte(byteOrderMark)), b.isForwardedField)
-	if !isObject {
-		return request, errors.New("the request body must be a JSON object")
+	fields, err := b.parseRequest(body)
+	if err != nil {
+		return request, err
 	}
 	request = rewrittenRequest{
 		message:          message{path: protocol.EndpointPaths[job.Endpoint], header: buildTraceHeader(job.Trace)},
@@ -47,7 +45,7 @@ func (b *Backend) rewriteRequest(p *profile, c *call, body []byte) (request rewr
 		choicesPerPrompt: max(gjson.Parse(fields.getField("n")).Int(), 1),
 		hasTools:         fields.hasValue("tools", "functions"),
 	}
-	streamOptions := gjson.Parse(fields.getField("stream_options"))
+	streamOptions := fields.getField("stream_options")
 	if p.usesLlamaCppServer() && fields.hasGrammar() && !slices.Contains(b.config.ExtraFields, "grammar") {
 		return request, errGrammarRefused
 	}
@@ -59,15 +57,15 @@ func (b *Backend) rewriteRequest(p *profile, c *call, body []byte) (request rewr
 	}
 	fields.deleteFields("priority", "stream", "stream_options")
 	b.separateCache(&fields, p, job.Tenant)
-	if job.Size.MaxTokens != 0 {
-		// llama.cpp prefers it to max_tokens, by which the guard sized the request.
-		fields.deleteFields("n_predict")
-	}
 	if b.config.Model != "" {
 		fields.setField("model", b.serverModelJSON)
 	}
 	if job.Endpoint != protocol.EndpointEmbeddings {
-		fields.moveTokenLimit(p.getLimitField(job.Endpoint))
+		limitField := p.getLimitField(job.Endpoint)
+		fields.moveTokenLimit(limitField)
+		if job.Size.MaxTokens != 0 {
+			fields.keepLowerTokenLimit(limitField)
+		}
 		request.isStream = job.Stream
 		request.ignoresClose = p.isLlamaCpp && !request.isStream
 	}
@@ -81,11 +79,9 @@ func (b *Backend) rewriteRequest(p *profile, c *call, body []byte) (request rewr
 		fields.setField("priority", "0")
 	}
 	if request.isStream {
-		var options jsonObject
-		if streamOptions.IsObject() {
-			options, _ = parseObject([]byte(streamOptions.Raw), func(name string) bool { return forwardedStreamOptions[name] })
-		} else if streamOptions.Type != gjson.Null {
-			return request, errors.New("stream_options must be a JSON object")
+		options, err := b.parseStreamOptions(streamOptions)
+		if err != nil {
+			return request, err
 		}
 		request.addStreamFields(&fields, options)
 		p.prepareStream(&request.message)

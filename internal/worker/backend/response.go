@@ -102,7 +102,7 @@ func (r *relay) HandleEnd(err error) {
 		return
 	}
 	byteCount := r.blocks.byteCount + len(r.body)
-	if !r.counter.hasPromptCount {
+	if !r.counter.hasPromptCount { // It is then parsed for an estimate, or for the count of its inputs.
 		byteCount += len(r.request.body)
 	}
 	if byteCount > maxInlineBytes {
@@ -169,8 +169,10 @@ func (r *relay) finishUnary() error {
 	if err := r.counter.checkFinished(); err != nil {
 		return err
 	}
-	if r.request.path == protocol.EndpointPaths[protocol.EndpointEmbeddings] && !d.hasEmbedding() {
-		return errors.New("the server ended its response without an embedding")
+	if r.request.path == protocol.EndpointPaths[protocol.EndpointEmbeddings] {
+		if err := checkEmbeddings(d.data, countInputs(gjson.Get(aliasString(r.request.body), "input"))); err != nil {
+			return err
+		}
 	}
 	if !r.counter.hasPromptCount && d.isOllamaToolCall() {
 		return errors.New("the server aborted the generation after a tool call: the response has no token counts")

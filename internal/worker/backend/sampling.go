@@ -80,12 +80,12 @@ func (o jsonObject) getSamplingValue(p *profile, name string) float64 {
 	return gjson.Get(p.samplingDefaults, name).Float()
 }
 
-// limitDRYPenalty keeps a token that the grammar forces distinct from the masked ones, whose logit is minus infinity.
+// checkDRYPenalty keeps a token that the grammar forces distinct from the masked ones, whose logit is minus infinity.
 // The penalty is dry_multiplier times a power of dry_base, and llama.cpp bounds only the power, by math.MaxFloat32.
-func (o *jsonObject) limitDRYPenalty(p *profile) {
+func (o *jsonObject) checkDRYPenalty(p *profile) error {
 	multiplier := o.getSamplingValue(p, "dry_multiplier")
 	if multiplier == 0 {
-		return
+		return nil
 	}
 	// A positive min_p removes the masked tokens before the division by the temperature can overflow.
 	if o.getSamplingValue(p, "min_p") < minDRYMinP && (p.samplingDefaults != "" || o.getField("min_p") != "") {
@@ -96,14 +96,16 @@ func (o *jsonObject) limitDRYPenalty(p *profile) {
 		base = cmp.Or(gjson.Get(p.samplingDefaults, "dry_base").Float(), defaultDRYBase)
 	}
 	if base <= 1 {
-		return
+		return nil
 	}
 	// The margins cover the server's rounding in 32 bits.
 	const exponentMargin, penaltyMargin = 1.000001, 0.999
 	maxExponent := math.Floor(exponentMargin * math.Log(math.MaxFloat32) / math.Log(base))
 	if limit := penaltyMargin * math.MaxFloat32 / math.Pow(base, maxExponent); multiplier > limit {
-		o.setField("dry_multiplier", fmt.Sprint(limit))
+		return &fieldError{"dry_multiplier", fmt.Sprintf(
+			`is %g, expected at most %g with constrained output and a "dry_base" of %g`, multiplier, limit, base)}
 	}
+	return nil
 }
 
 func (o jsonObject) checkSequenceBreakers() error {

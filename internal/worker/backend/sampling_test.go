@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -70,8 +71,17 @@ func TestRepetitionPenaltyOnAForcedOutputKeepsLlamaCppLive(t *testing.T) {
 		config, _ := startLlamaServer(t, strings.Fields(arguments)...)
 		f := startFixture(t, config, 2, time.Second)
 		for _, fields := range cases {
-			result, _ := f.waitForResult(f.submitRequest(protocol.EndpointCompletions, `{"prompt":"a","max_tokens":400,`+
-				`"temperature":0.5,"top_p":1,"seed":1,"json_schema":{"const":`+expected+`},`+fields+`}`))
+			runFields := func(fields string) protocol.Result {
+				result, _ := f.waitForResult(f.submitRequest(protocol.EndpointCompletions, `{"prompt":"a","max_tokens":400,`+
+					`"temperature":0.5,"top_p":1,"seed":1,"json_schema":{"const":`+expected+`},`+fields+`}`))
+				return result
+			}
+			result := runFields(fields)
+			if fields != `"dry_multiplier":0.8,"min_p":0` { // The others are refused, and the stated limit is served.
+				require.Equal(t, "dry_multiplier", gjson.GetBytes(result.Body, "error.param").Str, "%s %s", arguments, fields)
+				limit := regexp.MustCompile(`at most (\S+)`).FindSubmatch(result.Body)[1]
+				result = runFields(fields + `,"dry_multiplier":` + string(limit))
+			}
 			require.Contains(t, gjson.GetBytes(result.Body, "choices.0.text").Str, expected, "%s %s", arguments, fields)
 		}
 	}
@@ -82,8 +92,8 @@ func TestUsualDRYFieldsAreForwardedUnchanged(t *testing.T) {
 	for _, body := range []string{
 		`{"min_p":0}`, `{"dry_multiplier":0.8}`, `{"dry_multiplier":1.3,"min_p":0.01}`, `{"dry_base":1,"dry_multiplier":50}`,
 	} {
-		fields, _ := parseObject([]byte(body), func(string) bool { return true })
-		fields.limitDRYPenalty(p)
+		fields := parseObject([]byte(body))
+		require.NoError(t, fields.checkDRYPenalty(p))
 		require.Equal(t, body, string(fields.encodeObject()))
 	}
 }

@@ -50,7 +50,7 @@ func newSequenceBatch(request *rewrittenRequest, job *core.Job) *sequenceBatch {
 	batch := &sequenceBatch{
 		choicesPerPrompt: int(request.choicesPerPrompt), slotCount: slotCount, seed: -1, hasMedia: hasMedia,
 	}
-	batch.fields, _ = parseObject(request.body, func(string) bool { return true }) // rewriteRequest has encoded it.
+	batch.fields = parseObject(request.body)
 	if job.Endpoint == protocol.EndpointCompletions {
 		batch.prompts = listPrompts(gjson.Parse(batch.fields.getField("prompt")))
 	}

@@ -37,7 +37,9 @@ func (b *Backend) runUnaryParts(c *call, batch *sequenceBatch) {
 	var slots sync.WaitGroup
 	for range c.job.SlotCount {
 		slots.Go(func() {
-			for exchange := b.client.NewChild(&c.exchange); parts.runNextPart(exchange); {
+			exchange := b.client.NewChild(&c.exchange)
+			for hasRun := true; hasRun; {
+				hasRun = parts.runNextPart(exchange)
 			}
 		})
 	}
