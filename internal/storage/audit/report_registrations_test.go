@@ -1,6 +1,8 @@
 package audit_test
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -72,4 +74,26 @@ func TestLongPartitionOfAGatewayThatDiesIsMarked(t *testing.T) {
 func TestSilenceBeforeAnUpgradeIsMarkedWithoutARegistration(t *testing.T) {
 	log := openHistory(t, newRegistrationHistory(20, protocol.WindowSpan{First: 5, Last: 10}))
 	require.Equal(t, []float64{11, 311}, listIncompleteSeconds(t, log, "tenant-1", 4, 10, 11, 311, 312, 400))
+}
+
+func TestLostControlSegmentLeavesNoRemovedGatewayOpen(t *testing.T) {
+	registration := protocol.GatewayRegistration{
+		Incarnation: 1 << 60,
+		Windows:     protocol.WindowSpan{First: audittest.Start},
+	}
+	description := controlLog{lostSeconds: []int{50}, changes: map[int]catalog.Change{
+		10: {GatewayRegistryStart: 1, PlansVersion: 2, Plans: audittest.NewHistory(1, 1, 1, 5).Catalog.Plans},
+		20: {Gateways: []protocol.GatewayRegistration{registration}},
+	}}
+	for _, isRemoved := range []bool{false, true} {
+		if isRemoved {
+			description.changes[50] = catalog.Change{RemovedGateways: []protocol.Incarnation{registration.Incarnation}}
+		}
+		history := newRegistrationHistory(-1, protocol.WindowSpan{})
+		shards, data := t.TempDir(), description.write(t)
+		history.Write(t, shards, 100_000)
+		require.NoError(t, os.RemoveAll(filepath.Join(data, "shard-0")))
+		require.NoError(t, os.Rename(filepath.Join(shards, "shard-0"), filepath.Join(data, "shard-0")))
+		require.Equal(t, isRemoved, listIncompleteSeconds(t, openDirectories(t, data), "tenant-1", 70) == nil)
+	}
 }
