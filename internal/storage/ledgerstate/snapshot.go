@@ -12,7 +12,7 @@ import (
 
 // Version 1 has no retained generations, no Usage.EstimatedRequests and nothing about moves of tenants.
 // Version 3 adds the skipped decision IDs, Ticket.IsCancelRequested and RequestSize.EarlierReasoningTokens.
-// Version 4 adds RequestSize.MultibyteTokens and Gateway.IsFinal.
+// Version 4 adds RequestSize.MultibyteTokens and a flag in each Gateway, which version 5 drops.
 // Version 5 adds Usage.CreditedRequests and the unsettled tickets.
 // A snapshot is always encoded in snapshotVersion.
 const (
@@ -236,8 +236,8 @@ func codeGateway(c *codec.Coder, gateway *Gateway, version uint8) {
 	codec.Uint(c, &gateway.HighestHandle)
 	codec.Int(c, &gateway.CountedThrough)
 	codec.Uint(c, &gateway.CountedParts)
-	if version >= finalFlagSnapshotVersion {
-		codec.Flags(c, &gateway.IsFinal)
+	if version == finalFlagSnapshotVersion {
+		codec.Flags(c, new(bool))
 	}
 	codec.SliceFunc(c, &gateway.Decided, func(c *codec.Coder, decided *Decided) {
 		codec.Uint(c, &decided.Handle)

@@ -75,8 +75,6 @@ type Gateway struct {
 	// Counts are logged for the windows up to CountedThrough, and for CountedParts parts of the next Counts.
 	CountedThrough protocol.Window
 	CountedParts   uint32
-	// IsFinal is set if the last Counts was that of an orderly shutdown. No rule of the ledger reads it.
-	IsFinal bool
 }
 
 // FindDecided returns the decision on an attempt at or above DecidedBelow, or nil.

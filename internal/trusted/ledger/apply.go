@@ -211,7 +211,7 @@ func (l *Ledger) applyCounts(next *record.Counts) error {
 	}
 	l.gateway.CountedParts++
 	if !next.Partial {
-		l.gateway.CountedThrough, l.gateway.CountedParts, l.gateway.IsFinal = next.Through, 0, next.Final
+		l.gateway.CountedThrough, l.gateway.CountedParts = next.Through, 0
 	}
 	return nil
 }
