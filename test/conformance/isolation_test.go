@@ -318,10 +318,12 @@ func TestOllamaServesALongGrammarInAnySpelling(t *testing.T) {
 	c := startCluster(t, pool{
 		urls: []string{startOllama(t).url}, slots: serverSlots, capacityRPS: 20, floorRPS: 10, deadline: time.Minute,
 	})
-	// Each "type" doubles the grammar of this schema of about 1 KiB.
-	schema := strings.Repeat(`{"type":["array","array"],"items":`, 5) + `{"properties":{"` + strings.Repeat("a", 800) +
-		`":{"const":1},"b":{"const":1}}}` + strings.Repeat(`}`, 5)
-	schema = `{"properties":{"` + strings.Repeat("c", 100) + `":` + schema + `}}`
+	// The long name is part of each rule's name, so the grammar is over 32 KiB and 20 times as long as the schema.
+	var properties []string
+	for index := range 20 {
+		properties = append(properties, fmt.Sprintf(`"%d":{"const":1}`, index))
+	}
+	schema := `{"properties":{"` + strings.Repeat("a", 900) + `":{"properties":{` + strings.Join(properties, ",") + `}}}}`
 	for _, format := range []string{
 		`{"type":"json_schema","json_schema":{"schema":%s}}`,
 		`{"type":"json_schema","json_schema":{"Schema":%s}}`,

@@ -11,12 +11,12 @@ import (
 )
 
 const (
-	// maxGrammarBytes bounds the grammar of one copy, and so the memory of the server's converter.
-	maxGrammarBytes = 16 << 20
+	// maxGrammarBytes bounds the grammars of one request, and so the time and memory of the server's converter.
+	maxGrammarBytes = 4 << 20
 	// builtInRuleBytes is the length of the converter's own rules, and ruleBytes bounds the fixed text of another.
 	builtInRuleBytes = 2048
 	ruleBytes        = 96
-	// maxChoices bounds the values, properties or alternatives among which a server chooses, over all its parses.
+	// maxChoices bounds the values or alternatives among which a server chooses, over all its parses.
 	maxChoices = 5000
 	// anyType replaces the empty schema, which the servers read as any object.
 	anyType = `["object","array","string","number","boolean","null"]`
@@ -44,9 +44,8 @@ type copier struct {
 	spareBytes  int
 	definitions map[*node]*definition
 	// peakParses is the largest location.parseCount within the current definition.
-	peakParses   int
-	grammarBytes int
-	err          error
+	peakParses int
+	err        error
 }
 
 // location describes a subschema's position in the grammar.
@@ -157,7 +156,8 @@ func (c *copier) selectKeywords(schema *node, at location) keywords {
 	switch literalKeyword, literals := listLiterals(schema); {
 	case len(literals) > 0 && len(literals)*at.parseCount <= maxChoices:
 		enforced[literalKeyword] = schema.getValue(literalKeyword).Raw
-		c.grammarBytes += max(len(types), 1) * (2*len(enforced[literalKeyword]) + 32*len(literals))
+		// The converter escapes the text, and writes a number such as 1e14 in full.
+		c.grammarBytes += 4*len(enforced[literalKeyword]) + 8*len(literals)
 	case schema.hasAnyMember("$ref"):
 		c.addReference(enforced, schema, at)
 	case len(alternatives) > 0:

@@ -15,6 +15,9 @@ const (
 	maxCount = 1990
 	// maxRepetitions bounds Compiler.repetitionCount. A server builds a rule for each, while no slot generates.
 	maxRepetitions = 200_000
+	// maxOptionalCost bounds the sum over all objects of their optional properties times the bytes of those rules.
+	// The converter's time is proportional to it, and about 0.3 s at this limit of about 500 properties in one object.
+	maxOptionalCost = 40_000_000
 	// maxInteger bounds the magnitude of an integer's bound.
 	maxInteger = 999_999_999_999_999_999
 )
@@ -63,19 +66,22 @@ func listAllowedNames(schema *node) []*node {
 func (c *copier) addObject(enforced keywords, schema *node, at location) {
 	properties := c.listProperties(schema)
 	var names, requiredNames []string
-	copies, hasPlainNames := map[string]string{}, true
+	copies, hasPlainNames, optionalBytes := map[string]string{}, true, 0
 	for _, p := range properties {
 		// A property has a rule for its key and value. An optional one has another for the properties after it.
 		child, nameCount := at.enterChild(p.name), 7
 		if names = append(names, p.name); p.isRequired {
 			requiredNames, nameCount = append(requiredNames, p.name), 2
+		} else {
+			optionalBytes += child.nameBytes + ruleBytes
 		}
 		c.grammarBytes += nameCount*(child.nameBytes+len("-rest0000")) + 2*len(encodeJSON(p.name)) + ruleBytes
 		copies[p.name] = c.copySchema(p.schema, child)
 		hasPlainNames = hasPlainNames && plainName.MatchString(p.name)
 	}
-	if (len(names)-len(requiredNames))*at.parseCount > maxChoices {
-		c.setError("the schema has an object with over %d optional properties", maxChoices/at.parseCount)
+	c.optionalCost += (len(names) - len(requiredNames)) * optionalBytes * at.parseCount
+	if c.optionalCost > maxOptionalCost {
+		c.setError(`the schema has too many optional properties for the model server: list more of them in "required"`)
 	}
 	if len(names) > 0 || schema.getValue("properties").IsObject() {
 		enforced["properties"] = formatObject(names, func(name string) string { return copies[name] })
@@ -224,7 +230,12 @@ func (c *copier) addInteger(enforced keywords, schema *node) {
 			// The rule has an alternative for each digit of each length, and two more for each digit of the bound.
 			const bytesPerAlternative = 28
 			digitCount := len(strings.TrimPrefix(text, "-"))
-			c.grammarBytes += bytesPerAlternative * (digitCount + 2) * (digitCount + 3) / 2
+			c.grammarBytes += bytesPerAlternative * 2 * (digitCount + 1)
+			isInner := lower.keyword != "" && upper.keyword != "" &&
+				(bound == lower && lower.limit > 0 || bound == upper && upper.limit < 0)
+			if !isInner { // The other bound covers its lengths.
+				c.grammarBytes += bytesPerAlternative * digitCount * (digitCount + 1) / 2
+			}
 		}
 	}
 }

@@ -80,21 +80,33 @@ func TestSchemaCannotReadALocalFile(t *testing.T) {
 
 func TestLimitsOfARequest(t *testing.T) {
 	var references []string
-	for index := range maxReferences + 1 {
+	for index := range 1000 {
 		references = append(references, fmt.Sprintf(`{"$ref":"#/%d"}`, index))
 	}
 	for expected, schema := range map[string]string{
-		"1048576 bytes":    `{"title":"` + strings.Repeat("a", maxBytes) + `"}`,
-		"50000 values":     `{"enum":[` + strings.Repeat("1,", maxValues) + `1]}`,
-		"10000 objects":    `{"allOf":[` + strings.Repeat("true,", maxSubschemas) + `true]}`,
-		"128 levels":       strings.Repeat(`{"not":`, 200) + "{}" + strings.Repeat("}", 200),
-		"1024 bytes":       `{"properties":{"` + strings.Repeat("a", maxPathBytes) + `":{}}}`,
-		"too many digits":  `{"minimum":1e999999}`,
-		"different values": `{"anyOf":[` + strings.Join(references, ",") + `]}`,
+		"1048576 bytes":   `{"title":"` + strings.Repeat("a", maxBytes) + `"}`,
+		"50000 values":    `{"enum":[` + strings.Repeat("1,", maxValues) + `1]}`,
+		"10000 objects":   `{"allOf":[` + strings.Repeat("true,", maxSubschemas) + `true]}`,
+		"128 levels":      strings.Repeat(`{"not":`, 200) + "{}" + strings.Repeat("}", 200),
+		"1024 bytes":      `{"properties":{"` + strings.Repeat("a", maxPathBytes) + `":{}}}`,
+		"too many digits": `{"minimum":1e999999}`,
+		"1000000":         `{"anyOf":[` + strings.Join(references, ",") + `]}`,
 	} {
 		_, err := NewCompiler(t.Context()).Parse(schema)
 		assert.ErrorContains(t, err, expected)
 	}
+}
+
+func TestOptionalPropertiesAreLimitedOverAllSchemas(t *testing.T) {
+	var properties []string
+	for index := range 500 {
+		properties = append(properties, fmt.Sprintf(`"field%d":{"type":"string"}`, index))
+	}
+	parsed := parseSchema(t, `{"properties":{`+strings.Join(properties, ",")+`}}`)
+	_, err := parsed.CopyForFormat()
+	require.NoError(t, err)
+	_, err = parsed.CopyForTool(false)
+	require.ErrorContains(t, err, "too many optional properties")
 }
 
 func TestNormalizedPatterns(t *testing.T) {
@@ -211,7 +223,7 @@ func FuzzSchema(f *testing.F) {
 }
 
 func BenchmarkPreparation(b *testing.B) {
-	properties := make([]string, 4900)
+	properties := make([]string, 500)
 	for index := range properties {
 		properties[index] = fmt.Sprintf(`"field%d":{"type":"string"}`, index)
 	}
@@ -219,7 +231,7 @@ func BenchmarkPreparation(b *testing.B) {
 	for name, schema := range map[string]string{
 		"any object": `{"type":"object"}`, "order": models.Get("pydantic order").Raw,
 		"formats": models.Get("pydantic contact").Raw, "patterns": models.Get("zod contact").Raw,
-		"4900 properties": `{"properties":{` + strings.Join(properties, ",") + `}}`,
+		"500 properties":  `{"properties":{` + strings.Join(properties, ",") + `}}`,
 		"9900 components": `{"allOf":[` + strings.Repeat(`{},`, 9899) + `{}]}`,
 	} {
 		b.Run(name, func(b *testing.B) {

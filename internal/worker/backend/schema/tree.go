@@ -18,8 +18,8 @@ const (
 	// maxValues bounds the JSON values, and maxSubschemas the objects and booleans among them.
 	maxValues     = 50_000
 	maxSubschemas = 10_000
-	// maxReferences bounds the distinct values of "$ref". The servers copy the whole schema for each.
-	maxReferences = 500
+	// maxReferencedValues bounds a schema's values times its different references, for each of which a server copies it.
+	maxReferencedValues = 1_000_000
 )
 
 const (
@@ -36,10 +36,12 @@ var errTimeout = errors.New("the schema takes too long to compile")
 
 // Compiler takes the schemas of one request.
 type Compiler struct {
-	ctx                                                   context.Context
-	byteCount, valueCount, subschemaCount, referenceCount int
+	ctx                                                    context.Context
+	byteCount, valueCount, subschemaCount, referencedCount int
 	// copiedCount counts the subschemas of all copies, and repetitionCount the sum of their lengths and counts.
 	copiedCount, repetitionCount int
+	// grammarBytes is an upper bound of the length of their grammars. optionalCost is as in maxOptionalCost.
+	grammarBytes, optionalCost int
 }
 
 // NewCompiler returns a Compiler whose methods fail once ctx is done.
@@ -105,10 +107,11 @@ func (c *Compiler) Parse(text string) (*Schema, error) {
 	if c.byteCount += len(text); c.byteCount > maxBytes {
 		return nil, fmt.Errorf("the request's JSON schemas exceed %d bytes", maxBytes)
 	}
-	references := map[string]bool{}
+	references, earlierCount := map[string]bool{}, c.valueCount
 	root, err := c.parseValue(gjson.Parse(text), 0, 0, references)
-	if c.referenceCount += len(references); err == nil && c.referenceCount > maxReferences {
-		err = fmt.Errorf(`the request's JSON schemas have over %d different values of "$ref"`, maxReferences)
+	c.referencedCount += len(references) * (c.valueCount - earlierCount)
+	if err == nil && c.referencedCount > maxReferencedValues {
+		err = fmt.Errorf(`the schema's values times its different "$ref"s exceed %d`, maxReferencedValues)
 	}
 	return &Schema{compiler: c, root: root}, err
 }
