@@ -80,7 +80,8 @@ func (a *assignedJobs) assignJob(now protocol.Time, job *Job, w *worker) Placeme
 	w.scheduleLinkTrial(now, job.Gateway)
 	if job.priority == protocol.PriorityConforming && p.maxSharedPromptTokens != 0 {
 		placement.MaxPromptDelay = toDuration(job.flow.deadline / cancelDeadlineDivisor)
-	} else if job.priority == protocol.PriorityBestEffort && job.MaxInputTokens != 0 && p.maxSharedPromptTokens != 0 {
+	} else if job.priority == protocol.PriorityBestEffort &&
+		(job.MaxInputTokens != 0 && p.maxSharedPromptTokens != 0 || job.borrowsReserveUntilItsEnd(w)) {
 		placement.MaxPromptDelay = toDuration(p.getMaxCancelDelay())
 	}
 	if w.trialSets != 0 {

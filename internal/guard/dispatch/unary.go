@@ -17,6 +17,11 @@ func (w *worker) canPreempt(job *Job) bool {
 // pinsSlotsOn reports whether neither preemption nor the job's end returns its slots on w in time.
 func (j *Job) pinsSlotsOn(w *worker) bool { return j.length != lengthShort && !w.canPreempt(j) }
 
+// borrowsReserveUntilItsEnd reports whether only the estimate of its length lets a unary job use the reserve of w.
+func (j *Job) borrowsReserveUntilItsEnd(w *worker) bool {
+	return w.unaryTokenTime != 0 && w.nonPreemptive && j.isUnaryGeneration() && j.length == lengthShort
+}
+
 // mayPinSlots reports whether pinsSlotsOn is true of any non-preemptive worker of the job's pool.
 func (j *Job) mayPinSlots() bool { return j.length != lengthShort && !j.isPreemptibleEverywhere }
 

@@ -48,7 +48,8 @@ type Assignment struct {
 	IsExclusive bool
 	// MaxPromptDelay, unless 0, is how long best-effort prompts may delay this conforming job in all.
 	// In a best-effort embeddings job, it bounds the summed time of one input of each such job that runs.
-	// It is for a worker with a PrefillTokenTime.
+	// It is for a worker with a PrefillTokenTime. In a best-effort unary job that may use the reserve of a worker
+	// with a UnaryTokenTime, it also bounds the conversion of its schemas.
 	MaxPromptDelay time.Duration
 	OutputLimit    OutputLimit
 	PinLimit       PinLimit

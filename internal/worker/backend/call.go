@@ -41,6 +41,8 @@ type call struct {
 	// closedAt is when the agent closed the request, or 0.
 	closedAt    protocol.Time
 	isCancelled bool
+	// isPreparing says that prepareCall has not passed.
+	isPreparing bool
 	// isParsing says that the server has sent the whole of a unary job's long response, and so has freed its slots.
 	isParsing   bool
 	isCompleted bool
@@ -114,12 +116,12 @@ func (b *Backend) sendCall(c *call, body []byte) {
 		return
 	}
 	c.relay = relay{backend: b, call: c, request: &c.request, counter: newTokenCounter(&c.request)}
-	if !c.request.needsPromptLengthCheck(c.job) {
+	if !c.request.needsPromptLengthCheck(c.job) && !c.request.needsSchemaTiming(c.job) {
 		c.relay.sendRequest()
 		return
 	}
 	go func() {
-		if err := b.checkPromptLengths(c); err != nil {
+		if err := b.prepareCall(c); err != nil {
 			b.endCall(c, b.describeFailure(c, err, false))
 		} else {
 			c.relay.sendRequest()

@@ -24,6 +24,8 @@ func (b *Backend) Cancel(now protocol.Time, job *core.Job) {
 	switch {
 	case c.isParsing:
 		b.requests.Go(func() { b.endCall(c, core.Completion{Failed: true}) })
+	case c.isPreparing:
+		b.closeCall(now, c)
 	case b.worker.CancelDelay < 0:
 	case request.ignoresClose && job.Endpoint == protocol.EndpointEmbeddings: // It ends after one batch of the server.
 	case request.ignoresClose:

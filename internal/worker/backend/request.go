@@ -21,6 +21,8 @@ type rewrittenRequest struct {
 	validator *outputValidator
 	// choicesPerPrompt is the request's n.
 	choicesPerPrompt int64
+	// schemaBytes is the size of the fields with schemas.
+	schemaBytes int
 	// hasTools says that the server may buffer a stream's output, to parse a tool call.
 	hasTools bool
 	// ignoresClose says that the server would continue the request after its connection closed.
@@ -55,6 +57,7 @@ func (b *Backend) rewriteRequest(p *profile, c *call, body []byte) (request rewr
 	if request.validator, err = fields.prepareSchemas(p, c); err != nil {
 		return request, err
 	}
+	request.schemaBytes = len(fields.getField("response_format")) + len(fields.getField("tools"))
 	fields.deleteFields("priority", "stream", "stream_options")
 	b.separateCache(&fields, p, job.Tenant)
 	if b.config.Model != "" {

@@ -3,6 +3,7 @@ package backend
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/worker/core"
+	"github.com/floorguard/floorguard/internal/worker/workertest"
 )
 
 func TestPreemptibleUnaryResponseOfLlamaCppKeepsItsEnd(t *testing.T) {
@@ -118,4 +120,31 @@ func TestUnaryJobOfLlamaCppKeepsItsSlotAndIsNotPreempted(t *testing.T) {
 		f.Update(func(protocol.Time, *core.Host) { usedSlots = f.backend.worker.GetUsedSlots() })
 		return usedSlots < countBusySlots(t, f)
 	}, 1500*time.Millisecond, 20*time.Millisecond)
+}
+
+func TestUnaryJobWithASlowSchemaHoldsNoReservedSlot(t *testing.T) {
+	t.Parallel()
+	config, _ := startLlamaServer(t)
+	f := startFixture(t, config, 1, 10*time.Millisecond)
+	submitSchema := func(propertyCount int) uint64 {
+		properties := make([]string, propertyCount)
+		for index := range properties {
+			properties[index] = fmt.Sprintf(`"field%d":{"type":"string"}`, index)
+		}
+		f.lastID++
+		dispatch := workertest.NewDispatch(f.backend.worker.Incarnation, f.lastID, llamaChat+`"max_tokens":1,`+
+			formatSchemaField(`{"type":"object","properties":{`+strings.Join(properties, ",")+`}}`)+`}`)
+		dispatch.Assignment.Priority, dispatch.Assignment.MaxPromptDelay = protocol.PriorityBestEffort, time.Millisecond
+		f.Update(func(now protocol.Time, host *core.Host) { host.HandleDispatch(now, f.replies.Session, dispatch) })
+		return f.lastID
+	}
+	refused, _ := f.waitForResult(submitSchema(300))
+	require.EqualValues(t, http.StatusTooManyRequests, refused.Outcome.BackendStatus, "%s", refused.Body)
+
+	slow := submitSchema(1500)
+	f.priority, f.preempts = protocol.PriorityConforming, true
+	conforming, _ := f.runChat(llamaChat + `"max_tokens":1}`)
+	require.True(t, conforming.Outcome.Billed)
+	preempted, _ := f.waitForResult(slow)
+	require.Equal(t, protocol.CodePreempted, preempted.Outcome.Cause)
 }

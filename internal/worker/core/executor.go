@@ -34,3 +34,9 @@ func (h *Host) PreemptPrompt(now protocol.Time, reading *Job) {
 		}
 	}
 }
+
+// SetPreparing says whether the executor has yet to send a running job's generation. Until then it can stop any job.
+func (h *Host) SetPreparing(now protocol.Time, job *Job, isPreparing bool) {
+	job.isPreparing = isPreparing
+	h.scheduleJobs(now, job.Worker)
+}

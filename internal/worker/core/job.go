@@ -49,6 +49,7 @@ type Job struct {
 	window         protocol.Window
 	reportsOutcome bool
 	isKeyless      bool
+	isPreparing    bool // see Host.SetPreparing
 	isAwaited      bool // see isAwaitedAssured
 	maxInputTokens uint32
 	previous, next *Job // in the worker's list for this phase and priority
@@ -107,6 +108,8 @@ func (j *Job) isDemoted(now protocol.Time) bool {
 func (j *Job) RunsToItsEnd() bool {
 	return j.Worker.UnaryTokenTime != 0 && !j.Stream && j.Endpoint != protocol.EndpointEmbeddings
 }
+
+func (j *Job) isPreemptible() bool { return j.isPreparing || !j.RunsToItsEnd() }
 
 // Prefetch starts to load what Complete reads through the job.
 func (j *Job) Prefetch() {

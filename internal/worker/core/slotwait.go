@@ -58,7 +58,7 @@ func (w *Worker) expectsSlots(now protocol.Time, dispatch *protocol.Dispatch) bo
 			if after := job.Assignment.DemoteAfter; after != 0 && assignment.Preempt {
 				remaining = min(remaining, job.arrival.Add(after).Sub(now)+w.CancelDelay)
 			}
-			if now < job.demotedUntil && assignment.Preempt || isPreempted && !job.RunsToItsEnd() {
+			if now < job.demotedUntil && assignment.Preempt || isPreempted && job.isPreemptible() {
 				remaining = 0
 			}
 			if remaining <= limit || assignment.Preempt && w.isOverOutputLimit(now, job) {

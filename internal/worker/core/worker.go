@@ -261,13 +261,13 @@ func (w *Worker) countStoppingSlots() (slotCount int) {
 // just below PriorityConforming. above is not PriorityBestEffort.
 func (w *Worker) findJobToPreempt(now protocol.Time, above protocol.Priority) *Job {
 	for job := w.running[protocol.PriorityBestEffort].last; job != nil; job = job.previous {
-		if !job.RunsToItsEnd() {
+		if job.isPreemptible() {
 			return job
 		}
 	}
 	for _, priority := range [...]protocol.Priority{protocol.PriorityBorrowed, protocol.PriorityConforming} {
 		for job := w.running[priority].last; job != nil; job = job.previous {
-			if w.isOverOutputLimit(now, job) && !job.RunsToItsEnd() {
+			if w.isOverOutputLimit(now, job) && job.isPreemptible() {
 				return job
 			}
 		}
@@ -276,12 +276,12 @@ func (w *Worker) findJobToPreempt(now protocol.Time, above protocol.Priority) *J
 		return nil
 	}
 	for job := w.running[protocol.PriorityBorrowed].last; job != nil; job = job.previous {
-		if now.Sub(job.start) >= job.Assignment.MinRunTime && !job.RunsToItsEnd() {
+		if now.Sub(job.start) >= job.Assignment.MinRunTime && job.isPreemptible() {
 			return job
 		}
 	}
 	for job := w.running[protocol.PriorityConforming].last; job != nil; job = job.previous {
-		if job.isDemoted(now) && !job.RunsToItsEnd() {
+		if job.isDemoted(now) && job.isPreemptible() {
 			return job
 		}
 	}
