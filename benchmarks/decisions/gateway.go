@@ -108,7 +108,7 @@ func (g *gateway) submitArrival() {
 		binary.LittleEndian.PutUint16(next.body[:], uint16(rand.N(len(g.workload.sizes))))
 	}
 	next.Body = next.body[:]
-	next.Async = true // No output is fetched.
+	next.Async = next.isReplay // The emulated workers answer no Read.
 	next.Attempt = protocol.Attempt{
 		Model:     g.model,
 		RequestID: next.id[:],
