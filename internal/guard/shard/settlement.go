@@ -103,16 +103,15 @@ func (s *settler) creditTicket(unsettled *ledger.Unsettled, cause protocol.Code)
 // sweepTickets reviews the share of the unsettled tickets that is due after step. It goes from the last to the
 // first, so the ticket that replaces a removed one has already been reviewed, or is new.
 func (s *settler) sweepTickets(step time.Duration) {
-	count := len(s.ledger.GetUnsettledTickets())
+	count := s.ledger.GetUnsettledCount()
 	dueCount := min(int(int64(min(count, maxSweptTickets))*int64(step)/int64(settlementSweepPeriod))+1, count)
 	var expired []protocol.DecisionID
 	for ; dueCount > 0; dueCount-- {
-		tickets := s.ledger.GetUnsettledTickets()
-		s.sweepIndex = min(s.sweepIndex, len(tickets)) - 1
+		s.sweepIndex = min(s.sweepIndex, s.ledger.GetUnsettledCount()) - 1
 		if s.sweepIndex < 0 {
-			s.sweepIndex = len(tickets) - 1
+			s.sweepIndex = s.ledger.GetUnsettledCount() - 1
 		}
-		unsettled := &tickets[s.sweepIndex]
+		unsettled := s.ledger.GetUnsettled(s.sweepIndex)
 		if cause, isExpired := s.reviewTicket(unsettled); cause != protocol.CodeNone {
 			s.creditTicket(unsettled, cause)
 		} else if isExpired {

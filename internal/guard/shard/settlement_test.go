@@ -158,8 +158,8 @@ func TestReadThatFollowsAFailedOneIsNotOvertakenByItsCredit(t *testing.T) {
 func TestUnfetchedResultSettlesAfterItsRetention(t *testing.T) {
 	f, _ := newCompletedFixture(t, false)
 	f.run(resultRetention - time.Second)
-	require.Len(t, f.committed.GetUnsettledTickets(), 1)
+	require.Equal(t, 1, f.committed.GetUnsettledCount())
 	f.run(3 * time.Second)
-	require.Empty(t, f.committed.GetUnsettledTickets())
+	require.Zero(t, f.committed.GetUnsettledCount())
 	f.requireBilled()
 }

@@ -123,7 +123,7 @@ func (c *Collector) Reset(state *ledger.Ledger) {
 	c.rates = rateMeter{}
 	c.lateStreams = map[protocol.DecisionID]bool{}
 	c.plans = state.Plans
-	c.OpenTickets, c.UnsettledTickets = state.GetOpenTicketCount(), len(state.GetUnsettledTickets())
+	c.OpenTickets, c.UnsettledTickets = state.GetOpenTicketCount(), state.GetUnsettledCount()
 	c.LearnerFallback = state.LearnerFallback
 	c.firstWindow = state.Time.Add(protocol.MaxAttemptLead).Window() + 1
 	c.restoredAt = state.Time
@@ -161,7 +161,7 @@ func (c *Collector) Apply(state *ledger.Ledger, next record.Record) error {
 	case *record.Plans:
 		c.extendPlans(state)
 	}
-	c.OpenTickets, c.UnsettledTickets = state.GetOpenTicketCount(), len(state.GetUnsettledTickets())
+	c.OpenTickets, c.UnsettledTickets = state.GetOpenTicketCount(), state.GetUnsettledCount()
 	c.LearnerFallback = state.LearnerFallback
 	return nil
 }

@@ -17,7 +17,12 @@ const (
 
 // newHashIndex returns an empty table for capacity elements, which must be a power of two.
 func newHashIndex(capacity int) hashIndex {
-	return hashIndex{heads: slices.Repeat([]int32{noIndex}, headsPerElement*capacity), next: make([]int32, capacity)}
+	return newIndexWithHeads(capacity, headsPerElement*capacity)
+}
+
+// newIndexWithHeads is newHashIndex with headCount chains, a power of two. Growth keeps their ratio to capacity.
+func newIndexWithHeads(capacity, headCount int) hashIndex {
+	return hashIndex{heads: slices.Repeat([]int32{noIndex}, headCount), next: make([]int32, capacity)}
 }
 
 func (x *hashIndex) clone() hashIndex { return hashIndex{slices.Clone(x.heads), slices.Clone(x.next)} }
@@ -27,7 +32,7 @@ func (x *hashIndex) getHead(hash uint64) *int32 { return &x.heads[hash&uint64(le
 // add inserts index. One beyond the capacity requires that all lower indexes are in use, since it inserts them again.
 func (x *hashIndex) add(hash uint64, index int32, hashElement func(int32) uint64) {
 	if int(index) == len(x.next) {
-		*x = newHashIndex(2 * len(x.next))
+		*x = newIndexWithHeads(2*len(x.next), 2*len(x.heads))
 		for lower := range index {
 			x.insert(hashElement(lower), lower)
 		}

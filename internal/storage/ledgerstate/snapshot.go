@@ -34,7 +34,7 @@ type Snapshot struct {
 
 	ownerships []catalog.Ownership
 	skipped    []decisionGap
-	unsettled  []Unsettled
+	unsettled  unsettledList
 }
 
 // tableChunks are the entries of a requestid.Table, which are encoded as one slice.
@@ -85,7 +85,7 @@ func (s *State) Snapshot() *Snapshot {
 
 		ownerships: s.Ownerships,
 		skipped:    s.skipped,
-		unsettled:  slices.Clone(s.unsettled),
+		unsettled:  s.unsettled.clone(),
 	}
 	for _, table := range s.retained {
 		snapshot.retained = append(snapshot.retained, table.GetChunks())
@@ -113,8 +113,8 @@ func Restore(data []byte) (State, error) {
 		}
 		s.InsertTicket(&ticket)
 	}
-	for index := range snapshot.unsettled {
-		ticket := &snapshot.unsettled[index]
+	for index := range snapshot.unsettled.length {
+		ticket := snapshot.unsettled.get(index)
 		if int(ticket.Account) >= len(s.accounts) || ticket.Class > protocol.Assured {
 			return State{}, codec.ErrMalformed
 		}
@@ -146,7 +146,6 @@ func (s *Snapshot) Code(c *codec.Coder) {
 	// Indexes depend on where a replica restored from, so they are not stored.
 	s.tickets = slices.DeleteFunc(s.tickets, func(ticket Ticket) bool { return ticket.ID == 0 })
 	slices.SortFunc(s.tickets, func(a, b Ticket) int { return cmp.Compare(a.ID, b.ID) })
-	slices.SortFunc(s.unsettled, func(a, b Unsettled) int { return cmp.Compare(a.Ticket, b.Ticket) })
 	version := uint8(snapshotVersion)
 	codec.Uint(c, &version)
 	if version < firstSnapshotVersion || version > snapshotVersion {
@@ -177,14 +176,14 @@ func (s *Snapshot) Code(c *codec.Coder) {
 		codec.Slice(c, &s.skipped)
 	}
 	if version > finalFlagSnapshotVersion {
-		codec.Slice(c, &s.unsettled)
+		s.unsettled.Code(c)
 	}
 }
 
 // Encode is codec.Append to a buffer that rarely needs to grow.
 func (s *Snapshot) Encode() []byte {
 	const typicalEntryBytes, typicalTicketBytes = 52, 96
-	capacity := typicalEntryBytes*s.closed.countEntries() + typicalTicketBytes*(len(s.tickets)+len(s.unsettled))
+	capacity := typicalEntryBytes*s.closed.countEntries() + typicalTicketBytes*(len(s.tickets)+int(s.unsettled.length))
 	return codec.Append(make([]byte, 0, capacity), s)
 }
 

@@ -134,7 +134,7 @@ type State struct {
 	skipped     []decisionGap // replaced, never modified
 	tickets     []Ticket      // by index
 	freeIndexes []int32
-	unsettled   []Unsettled
+	unsettled   unsettledList
 	accounts    []Account
 	gateways    map[protocol.Incarnation]*Gateway
 	closed      *requestid.Table // the tickets closed since the last eviction
@@ -154,7 +154,7 @@ type State struct {
 func New() State {
 	return State{gateways: map[protocol.Incarnation]*Gateway{}, closed: new(requestid.Table),
 		ticketsByID: newHashIndex(1), ticketsByKey: newHashIndex(1), accountsByKey: newHashIndex(1),
-		unsettledByID: newHashIndex(1)}
+		unsettledByID: newIndexWithHeads(1, 1)} // It can be large, and few searches miss.
 }
 
 // Clone returns an independent copy between two entries.
@@ -166,7 +166,7 @@ func (s *State) Clone() State {
 		skipped:       s.skipped,
 		tickets:       slices.Clone(s.tickets),
 		freeIndexes:   slices.Clone(s.freeIndexes),
-		unsettled:     slices.Clone(s.unsettled),
+		unsettled:     s.unsettled.clone(),
 		accounts:      slices.Clone(s.accounts),
 		gateways:      map[protocol.Incarnation]*Gateway{},
 		closed:        s.closed.Clone(),

@@ -1,6 +1,9 @@
 package ledgerstate
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/record"
@@ -36,48 +39,125 @@ func (u *Unsettled) Code(c *codec.Coder) {
 	codec.Flags(c, &u.IsUnavailable)
 }
 
-// GetUnsettledTickets returns the unsettled tickets, in an order that differs between replicas.
-func (s *State) GetUnsettledTickets() []Unsettled { return s.unsettled }
+const unsettledPerChunk, spareChunkCount = 256, 16
 
-// GetUnsettledCount returns the count of an account's unsettled tickets.
-func (s *State) GetUnsettledCount(account uint32) int { return int(s.accounts[account].unsettledCount) }
+// unsettledList is a list whose copies share its chunks until they change them. A tenant that fetches no result
+// makes it tens of megabytes long, and copying that for growth or a snapshot would stall the shard.
+type unsettledList struct {
+	chunks []unsettledChunk
+	length int32
+}
+
+type unsettledChunk struct {
+	tickets  *[unsettledPerChunk]Unsettled
+	isShared bool
+}
+
+func (l *unsettledList) clone() unsettledList {
+	for index := range l.chunks {
+		l.chunks[index].isShared = true
+	}
+	return unsettledList{slices.Clone(l.chunks), l.length}
+}
+
+func (l *unsettledList) get(index int32) *Unsettled {
+	return &l.chunks[index/unsettledPerChunk].tickets[index%unsettledPerChunk]
+}
+
+func (l *unsettledList) getWritable(index int32) *Unsettled {
+	if chunk := &l.chunks[index/unsettledPerChunk]; chunk.isShared {
+		*chunk = unsettledChunk{tickets: new(*chunk.tickets)}
+	}
+	return l.get(index)
+}
+
+func (l *unsettledList) pushBack(ticket *Unsettled) {
+	if int(l.length) == unsettledPerChunk*len(l.chunks) {
+		l.chunks = append(l.chunks, unsettledChunk{tickets: new([unsettledPerChunk]Unsettled)})
+	}
+	*l.getWritable(l.length) = *ticket
+	l.length++
+}
+
+// popBack keeps some empty chunks, so that a steady load allocates none.
+func (l *unsettledList) popBack() {
+	l.length--
+	if lastIndex := len(l.chunks) - 1; lastIndex > 2*int(l.length)/unsettledPerChunk+spareChunkCount {
+		l.chunks = slices.Delete(l.chunks, lastIndex, lastIndex+1)
+	}
+}
+
+// Code implements codec.Codable. It sorts by ticket, because the order depends on where a replica restored from.
+func (l *unsettledList) Code(c *codec.Coder) {
+	tickets := make([]*Unsettled, l.length)
+	for index := range l.length {
+		tickets[index] = l.get(index)
+	}
+	slices.SortFunc(tickets, func(a, b *Unsettled) int { return cmp.Compare(a.Ticket, b.Ticket) })
+	codec.SliceFunc(c, &tickets, func(c *codec.Coder, ticket **Unsettled) {
+		if c.IsDecoding() {
+			l.pushBack(&Unsettled{})
+			*ticket = l.get(l.length - 1)
+		}
+		(*ticket).Code(c)
+	})
+}
+
+// GetUnsettledCount returns the count of unsettled tickets.
+func (s *State) GetUnsettledCount() int { return int(s.unsettled.length) }
+
+// GetAccountUnsettledCount returns the count of an account's unsettled tickets.
+func (s *State) GetAccountUnsettledCount(account uint32) int {
+	return int(s.accounts[account].unsettledCount)
+}
+
+// GetUnsettled returns the unsettled ticket at index, for reading. Their order differs between replicas.
+func (s *State) GetUnsettled(index int) *Unsettled { return s.unsettled.get(int32(index)) }
 
 func (s *State) findUnsettledIndex(id protocol.DecisionID) int32 {
 	index := *s.unsettledByID.getHead(uint64(id))
-	for index != noIndex && s.unsettled[index].Ticket != id {
+	for index != noIndex && s.unsettled.get(index).Ticket != id {
 		index = s.unsettledByID.next[index]
 	}
 	return index
 }
 
-// FindUnsettled returns an unsettled ticket, or nil.
+// FindUnsettled returns an unsettled ticket, for reading, or nil.
 func (s *State) FindUnsettled(id protocol.DecisionID) *Unsettled {
 	if index := s.findUnsettledIndex(id); index != noIndex {
-		return &s.unsettled[index]
+		return s.unsettled.get(index)
+	}
+	return nil
+}
+
+// FindWritableUnsettled is FindUnsettled for a change.
+func (s *State) FindWritableUnsettled(id protocol.DecisionID) *Unsettled {
+	if index := s.findUnsettledIndex(id); index != noIndex {
+		return s.unsettled.getWritable(index)
 	}
 	return nil
 }
 
 // InsertUnsettled appends an unsettled ticket.
 func (s *State) InsertUnsettled(ticket *Unsettled) {
-	s.unsettled = append(s.unsettled, *ticket)
-	s.unsettledByID.add(uint64(ticket.Ticket), int32(len(s.unsettled)-1),
-		func(index int32) uint64 { return uint64(s.unsettled[index].Ticket) })
+	s.unsettled.pushBack(ticket)
+	s.unsettledByID.add(uint64(ticket.Ticket), s.unsettled.length-1,
+		func(index int32) uint64 { return uint64(s.unsettled.get(index).Ticket) })
 	s.accounts[ticket.Account].unsettledCount++
 }
 
 // RemoveUnsettled removes the ticket with that id, if it is unsettled, and moves the last one to its index.
 func (s *State) RemoveUnsettled(id protocol.DecisionID) {
-	index, lastIndex := s.findUnsettledIndex(id), int32(len(s.unsettled)-1)
+	index, lastIndex := s.findUnsettledIndex(id), s.unsettled.length-1
 	if index == noIndex {
 		return
 	}
-	s.accounts[s.unsettled[index].Account].unsettledCount--
+	s.accounts[s.unsettled.get(index).Account].unsettledCount--
 	s.unsettledByID.remove(uint64(id), index)
-	if last := &s.unsettled[lastIndex]; index != lastIndex {
+	if last := s.unsettled.get(lastIndex); index != lastIndex {
 		s.unsettledByID.remove(uint64(last.Ticket), lastIndex)
 		s.unsettledByID.insert(uint64(last.Ticket), index)
-		s.unsettled[index] = *last
+		*s.unsettled.getWritable(index) = *last
 	}
-	s.unsettled = s.unsettled[:lastIndex]
+	s.unsettled.popBack()
 }

@@ -25,8 +25,8 @@ func (l *Ledger) addUnsettled(ticket *Ticket, closed *requestid.Entry, isKeyless
 	if isKeyless && !ticket.Shared {
 		unsettled.Gateway = ticket.Gateway
 	}
-	limit := max(minUnsettledTickets, maxUnsettledTickets-len(l.GetUnsettledTickets()))
-	if isKeyless || l.GetUnsettledCount(ticket.Account) < limit {
+	limit := max(minUnsettledTickets, maxUnsettledTickets-l.GetUnsettledCount())
+	if isKeyless || l.GetAccountUnsettledCount(ticket.Account) < limit {
 		l.InsertUnsettled(&unsettled)
 	}
 }
@@ -38,7 +38,7 @@ func (l *Ledger) applyDelivery(delivery *record.Delivery) error {
 	for _, id := range delivery.Tickets {
 		if delivery.State <= record.DeliveryExpired {
 			l.RemoveUnsettled(id)
-		} else if unsettled := l.FindUnsettled(id); unsettled != nil {
+		} else if unsettled := l.FindWritableUnsettled(id); unsettled != nil {
 			unsettled.Gateway = 0
 			unsettled.IsUnavailable = delivery.State == record.DeliveryUnavailable
 			if unsettled.IsUnavailable {
@@ -60,8 +60,9 @@ func (l *Ledger) applyCredit(credit *record.Credit) error {
 	l.GetAccounts()[unsettled.Account].Usage[unsettled.Class].Reverse(new(credit.GetBill()))
 	// This entry hides the ticket's first one. Below the prune watermark it could hide that of a later ticket.
 	if max(unsettled.Window, unsettled.EmbeddedWindow) > l.PruneThrough {
-		unsettled.IsCredited = true
-		l.GetClosedTickets().Put(&unsettled.Entry)
+		credited := unsettled.Entry
+		credited.IsCredited = true
+		l.GetClosedTickets().Put(&credited)
 	}
 	l.RemoveUnsettled(credit.Ticket)
 	return nil

@@ -47,7 +47,9 @@ func TestOnlyAnUnsettledTicketIsCreditedAndOnlyOnce(t *testing.T) {
 			case action == 12:
 				restored, err := ledger.Restore(state.Snapshot().Encode())
 				require.NoError(t, err)
-				require.ElementsMatch(t, state.GetUnsettledTickets(), restored.GetUnsettledTickets())
+				for index := range state.GetUnsettledCount() {
+					require.Equal(t, state.GetUnsettled(index), restored.FindUnsettled(state.GetUnsettled(index).Ticket))
+				}
 				state = restored.Clone()
 				beginEntry(state, start)
 			case action == 13:
@@ -76,6 +78,25 @@ func TestOnlyAnUnsettledTicketIsCreditedAndOnlyOnce(t *testing.T) {
 	}
 }
 
+func TestSettlementChangesNoEarlierSnapshotOrClone(t *testing.T) {
+	state := newLedger(t, 1, 1)
+	var credits []*record.Credit
+	for range 10_000 {
+		credits = append(credits, completeTicket(t, state, 2, true))
+	}
+	expected := state.Snapshot().Encode()
+	snapshot, clone := state.Snapshot(), state.Clone()
+	for _, credit := range credits {
+		failure := record.Delivery{State: record.DeliveryUnavailable, Tickets: []protocol.DecisionID{credit.Ticket}}
+		require.NoError(t, state.Apply(&failure))
+		require.NoError(t, state.Apply(credit))
+	}
+	completeTicket(t, state, 2, true)
+	require.Equal(t, 1, state.GetUnsettledCount())
+	require.Equal(t, expected, snapshot.Encode())
+	require.Equal(t, expected, clone.Snapshot().Encode())
+}
+
 func TestCompletionOfAnOldEntryIsSettled(t *testing.T) {
 	state := newLedger(t, 1, 1)
 	state.Begin(record.Header{Time: start, LeaseUntil: start, PredatesVersion7: true})
@@ -96,7 +117,7 @@ func TestTenantWithUnfetchedResultsLeavesRoomForOthers(t *testing.T) {
 	for range tenantLimit + 10 {
 		completeTicket(t, state, 2, false)
 	}
-	require.Len(t, state.GetUnsettledTickets(), tenantLimit)
+	require.Equal(t, tenantLimit, state.GetUnsettledCount())
 	require.NoError(t, state.Apply(completeTicket(t, state, 3, false)))
 	require.NoError(t, state.Apply(completeTicket(t, state, 2, true)))
 }
