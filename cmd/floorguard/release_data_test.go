@@ -21,6 +21,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/floorguard/floorguard/internal/cli/clusterfile"
+	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/testing/testsupport"
 )
 
@@ -62,6 +63,9 @@ type releaseRecord struct {
 	HasBackup bool
 	// SavedResultCount is the count of calls of createUnfetchedResult, whose responses the worker saved at its shutdown.
 	SavedResultCount int
+
+	// ClusterID is empty in the recordings of 0.3.0 and earlier, whose data adopts that of new credentials.
+	ClusterID string
 }
 
 // TestReleasedDataOpens starts this build on the data of each release: log, sealed segments, snapshots,
@@ -99,6 +103,9 @@ func extractRecording(t *testing.T, path string) (data string, record releaseRec
 // checkRecording compares this build's answers with record. If isRestored, the guard starts from the backup in data.
 func checkRecording(t *testing.T, data string, record releaseRecord, isRestored bool) {
 	c := newReleaseCluster(t, data, func(arguments ...string) *exec.Cmd { return newCommand(t, arguments...) })
+	if record.ClusterID != "" {
+		c.issueCredentials(record.ClusterID)
+	}
 	c.file.AdminToken, c.savesResults = record.AdminToken, record.SavedResultCount > 0
 	if record.Flags != nil {
 		c.useReleasedFiles()
@@ -110,7 +117,7 @@ func checkRecording(t *testing.T, data string, record releaseRecord, isRestored 
 		require.NoError(t, os.RemoveAll(guardDirectory))
 		c.runOffline("restore", "--from", filepath.Join(data, "backup"), "--name", "guard-1", "--data-dir", guardDirectory)
 	}
-	c.start()
+	c.start("--moved")
 	if isRestored {
 		c.acknowledgeRestore()
 	}
@@ -120,7 +127,9 @@ func checkRecording(t *testing.T, data string, record releaseRecord, isRestored 
 	}
 	for index, ticket := range record.Tickets {
 		response := c.sendCompletion(record.APIKeys, index)
-		require.Equal(t, http.StatusGone, response.StatusCode, "request %d", index)
+		if record.ClusterID == "" || response.StatusCode != http.StatusOK { // 0.3.1 also saves fetched results.
+			require.Equal(t, http.StatusGone, response.StatusCode, "request %d", index)
+		}
 		require.Equal(t, ticket, response.Header.Get("Floorguard-Ticket"), "request %d", index)
 	}
 	for index := range record.SavedResultCount {
@@ -159,7 +168,8 @@ func checkRecording(t *testing.T, data string, record releaseRecord, isRestored 
 		logs += process.readOutput()
 	}
 	assert.NotContains(t, logs, "damaged")
-	assert.Equal(t, 2, strings.Count(logs, "checkpoint restored"))
+	checkpoints, _ := filepath.Glob(filepath.Join(data, "learner", "shard-*.json"))
+	assert.Equal(t, max(len(checkpoints), 2), strings.Count(logs, "checkpoint restored"))
 }
 
 // TestRecordRelease is run once for each release, with -record-release.
@@ -181,7 +191,7 @@ func TestRecordRelease(t *testing.T) {
 			CombinedOutput()
 		require.NoError(collect, err, "%s", output)
 	}, waitTimeout, pollInterval)
-	record := releaseRecord{AdminToken: c.file.AdminToken}
+	record := releaseRecord{ClusterID: c.file.ClusterID}
 	for _, tenant := range []string{"acme", "hobby"} {
 		var key struct{ Secret string }
 		require.NoError(t, json.Unmarshal([]byte(c.run("key", "create", tenant, "--json")), &key))
@@ -189,10 +199,21 @@ func TestRecordRelease(t *testing.T) {
 		c.waitForGateway(key.Secret)
 	}
 	for index := range releaseRequestCount {
+		switch index {
+		case releaseRequestCount / 4:
+			c.moveTenants("0")
+		case releaseRequestCount / 2:
+			c.restoreInPlace()
+			c.run("shard", "add")
+			c.moveTenants("2")
+			c.run("apply", "-f", writeFile(t, "tenants: [{name: created-after-restore}]"))
+			record.AdminToken = c.file.AdminToken
+			c.waitForGateway(record.APIKeys[0])
+		}
 		response := c.sendCompletion(record.APIKeys, index)
 		require.Equal(t, http.StatusOK, response.StatusCode)
 		if index%2 == 0 { // The control group needs enough entries for a snapshot.
-			c.run("key", "create", "hobby")
+			c.run("token", "create")
 		}
 		record.Tickets = append(record.Tickets, response.Header.Get("Floorguard-Ticket"))
 	}
@@ -213,14 +234,6 @@ func TestRecordRelease(t *testing.T) {
 		require.NoError(t, process.terminate())
 	}
 
-	// Each run has a new certificate authority, whose cluster ID the data must adopt.
-	removeIdentityFields(t, filepath.Join(data, "guard"), "cluster_id")
-	removeIdentityFields(t, filepath.Join(data, "backup"), "cluster_id")
-	resultPath := filepath.Join(data, "worker", "unfetched-results")
-	savedPaths, _ := filepath.Glob(resultPath + "*")
-	require.Len(t, savedPaths, 1)
-	require.NoError(t, os.Rename(savedPaths[0], resultPath))
-	require.NoError(t, os.RemoveAll(filepath.Join(c.archiveDirectory, "archive.json")))
 	encoded, err := json.Marshal(record)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(data, "record.json"), encoded, 0o600))
@@ -232,7 +245,37 @@ func TestRecordRelease(t *testing.T) {
 	require.NoError(t, file.Close())
 }
 
-// releaseCluster has one node of each role and two shards. Its credentials are new in each run, and its data is in dataDirectory.
+func (c *releaseCluster) moveTenants(shard string) {
+	for _, tenant := range []string{"acme", "hobby"} {
+		c.run("shard", "move", tenant, shard)
+	}
+}
+
+// restoreInPlace replaces the guard's directory with the restore of its own backup.
+func (c *releaseCluster) restoreInPlace() {
+	guardDirectory, backup := filepath.Join(c.dataDirectory, "guard"), c.TempDir()
+	guard := &c.processes[len(c.processes)-1]
+	require.NoError(c, (*guard).terminate())
+	c.runOffline("backup", "--data-dir", guardDirectory, "--to", backup)
+	require.NoError(c, os.RemoveAll(guardDirectory))
+	c.runOffline("restore", "--from", backup, "--name", "guard-1", "--data-dir", guardDirectory)
+	*guard = startCommand(c.T, c.newCommand((*guard).command.Args[1:]...))
+	c.acknowledgeRestore()
+}
+
+// issueCredentials replaces the certificates with those of a new authority for clusterID.
+func (c *releaseCluster) issueCredentials(clusterID string) {
+	authority, err := pki.NewAuthority(clusterID)
+	require.NoError(c, err)
+	require.NoError(c, authority.Save(filepath.Dir(c.file.CAFile)))
+	for _, role := range append(slices.Clone(pki.Roles), pki.RoleOperator) {
+		identity := pki.Identity{Role: role, Name: strings.Replace(string(role), "guard", "guard-1", 1)}
+		directory := filepath.Join(c.directory, identity.Name, "credentials")
+		require.NoError(c, authority.Issue(directory, identity, pki.DefaultValidity, "127.0.0.1"))
+	}
+}
+
+// releaseCluster has one node of each role, and starts with two shards. Its credentials are new in each run, and its data is in dataDirectory.
 type releaseCluster struct {
 	*testing.T
 	newCommand               func(arguments ...string) *exec.Cmd
@@ -265,7 +308,7 @@ func (c *releaseCluster) getFilePath() string {
 	return filepath.Join(c.directory, clusterfile.FileName)
 }
 
-func (c *releaseCluster) start() {
+func (c *releaseCluster) start(guardArguments ...string) {
 	addresses := testsupport.FindFreeAddresses(c.T, 3)
 	guard, worker := releaseGuardAddress, releaseWorkerAddress
 	admin := addresses[0]
@@ -284,15 +327,15 @@ func (c *releaseCluster) start() {
 		workerArguments = append(workerArguments, "--name", "worker-1", "--result-retention", "876000h",
 			"--data-dir", filepath.Join(c.dataDirectory, "worker"))
 	}
-	// A recording's file has no owner in its name, because each run has a new cluster ID.
+	// The file of 0.3.0 names no owner.
 	if paths, _ := filepath.Glob(filepath.Join(c.dataDirectory, "worker", "unfetched-results")); len(paths) > 0 {
 		workerArguments = append(workerArguments, "--import-results", paths[0])
 	}
 	startNode("worker", "worker", workerArguments...)
 	startNode("learner", "learner", "--listen", learner, "--data-dir", filepath.Join(c.dataDirectory, "learner"))
-	startNode("guard", "guard-1", "--listen", guard, "--admin-listen", admin, "--learners", learner,
+	startNode("guard", "guard-1", append(guardArguments, "--listen", guard, "--admin-listen", admin, "--learners", learner,
 		"--data-dir", filepath.Join(c.dataDirectory, "guard"), "--segment-bytes", "65536", "--request-ids-in-memory", "64",
-		"--watermark-dir", filepath.Join(c.directory, "watermarks"), "--moved")
+		"--watermark-dir", filepath.Join(c.directory, "watermarks"))...)
 }
 
 // useReleasedFiles selects the recording's audit archive and cluster file.
@@ -328,15 +371,19 @@ func (c *releaseCluster) listFlags(flagsByCommand map[string][]string, command .
 	}
 }
 
-// requireFlags requires that this build accepts each command and flag. A deprecated flag may be absent from the help.
+// requireFlags requires that this build accepts each command and flag, unless the changelog has the flag's removal.
+// A deprecated flag may be absent from the help.
 func requireFlags(t *testing.T, flagsByCommand map[string][]string) {
+	changelog, err := os.ReadFile("../../CHANGELOG.md")
+	require.NoError(t, err)
 	for name, flags := range flagsByCommand {
 		command := strings.Fields(name)
 		help, err := newCommand(t, append(command, "--help")...).CombinedOutput()
 		require.NoError(t, err, "%s", help)
 		require.Contains(t, string(help), strings.TrimSpace("floorguard "+name))
 		for _, flagName := range flags {
-			if !strings.Contains(string(help), flagName+" ") {
+			isRemoved := strings.Contains(string(changelog), fmt.Sprintf("Remove `%s %s`", name, flagName))
+			if !isRemoved && !strings.Contains(string(help), flagName+" ") {
 				output, _ := newCommand(t, append(command, flagName+"=1", "--help")...).CombinedOutput()
 				assert.NotContains(t, string(output), "unknown flag", "%s %s", name, flagName)
 			}
@@ -408,7 +455,7 @@ func (c *releaseCluster) createUnfetchedResult(apiKey string, index int) {
 	require.NoError(c, response.Body.Close())
 	require.Equal(c, http.StatusAccepted, response.StatusCode)
 	testsupport.WaitUntil(c.T, waitTimeout, pollInterval, "no ticket is open", func() bool {
-		return gjson.Get(c.run("usage", "--json"), "final").Bool()
+		return gjson.Get(c.run("usage", "--json"), "open_tickets").Raw == "0"
 	})
 }
 
@@ -426,9 +473,9 @@ func (c *releaseCluster) requireSavedResult(apiKey string, index int) {
 func (c *releaseCluster) acknowledgeRestore() {
 	credentials := filepath.Join(c.directory, "guard-1", "credentials")
 	require.EventuallyWithT(c, func(collect *assert.CollectT) {
-		token, err := runCommand(c.T, "token", "recover", "--credentials", credentials, "--cluster", c.getFilePath())
+		token, err := c.newCommand("token", "recover", "--credentials", credentials, "--cluster", c.getFilePath()).Output()
 		require.NoError(collect, err)
-		c.file.AdminToken = strings.TrimSpace(token)
+		c.file.AdminToken = strings.TrimSpace(string(token))
 	}, waitTimeout, pollInterval)
 	require.NoError(c, c.file.Write(c.getFilePath()))
 	// A shard that resumes after an acknowledgement needs another one.
