@@ -37,7 +37,9 @@ func (a *agent) shutDown(ctx context.Context) {
 		if a.mustServeResultsLocked() &&
 			(a.retention.outageTime < a.config.getOutageTimeout() || host.HasActiveReader(now)) {
 			if host.CountUnstoredResults() == 0 || time.Now().After(removalDeadline) {
-				logWait.Do(func() { logger.Info("waiting for the clients of results that no other process would serve") })
+				logWait.Do(func() {
+					logger.Info("waiting until every result is fetched, expired or in a store that outlives this worker")
+				})
 			}
 			return false
 		}

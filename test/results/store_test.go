@@ -134,6 +134,14 @@ func TestS3ServesResultsWithoutAnyWorkerAndItsOutageDelaysNoWaitingClient(t *tes
 	}
 }
 
+func TestSlowClientContinuesFromTheSharedStoreAfterItsWorkerHasExited(t *testing.T) {
+	c := startCluster(t, 1, 5, "--data-dir=")
+	c.setResultStore("file://" + t.TempDir())
+	response := c.send(newEmbeddings(assured, "", 1000), func() { require.NoError(t, c.StopNode(worker, waitTimeout)) })
+	require.EqualValues(t, 1000, response.get("data.#").Int(), response)
+	c.requireUsage(1, 0)
+}
+
 func TestChangesOfTheStoreLoseNoResult(t *testing.T) {
 	local, firstStore := t.TempDir(), t.TempDir()
 	c := startCluster(t, 1, 5, "--data-dir", local)

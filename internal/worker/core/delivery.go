@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -121,8 +122,8 @@ func (h *Host) applyAcks(now protocol.Time, session *Session, acks []protocol.Ac
 		if stored == nil || !stored.MatchesTicket(ack.Tenant, ack.Window) {
 			continue
 		}
-		if stored.job != nil {
-			stored.job.updateRecipients(ack)
+		if job := cmp.Or(stored.job, stored.storingJob); job != nil {
+			job.updateRecipients(ack)
 		}
 		h.store.acknowledge(now, session, stored, ack)
 	}

@@ -57,7 +57,7 @@ type Job struct {
 	arrival, start protocol.Time
 	deadline       protocol.Time // of the queue wait, then of the execution
 	retryAfter     time.Duration
-	stream         *output // nil before the first event
+	stream         *output // nil before the first event; in phaseStoring, also a unary result
 	// heldEvents have no generated content, and wait for the first token.
 	heldEvents []byte
 	// promptDelay is the time of the best-effort prompts since the job's start. hasToken follows HandleFirstToken.

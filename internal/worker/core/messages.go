@@ -90,7 +90,7 @@ func (h *Host) attachJob(target attachment, job *Job, dispatch *protocol.Dispatc
 	if !dispatch.IsAwaited {
 		h.markUnawaited(target)
 	}
-	if job.acceptsClients() && job.stream != nil {
+	if job.acceptsClients() && job.stream != nil && job.stream.Stream {
 		h.pushEvents(target, job.stream, 0, job.stream.readBlock(0))
 	} else if job.phase == phaseRunning {
 		h.announceStart(target, job)
