@@ -17,3 +17,6 @@ leader can separate them. Three changes were considered, and none was built: a l
 from the leader shortens the search for a route, but fails under the same faults. The last two would lower the rate, not remove the case.
 `TestRepeatedGuardFaultsExpireOnlyAWorkerThatIsUnheardForALease` replaces the search through 10,000 seeds. Under seeded elections it requires that 0.8 s of silence never expires a worker, that 2 s always does, and that
 the next heartbeat restores it.
+
+A later `-stress` run failed 1 of 1,500 seeds (2602). The only guard paused, lost power twice, and was then cut off. Two workers kept a half-open connection until their 700 ms timeout, and
+no heartbeat of theirs arrived for 1.5 s. A shorter timeout would probably lower the rate, at the price of more handshakes in each outage; it was not tried.

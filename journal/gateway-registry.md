@@ -36,4 +36,4 @@ An idle contract keeps the verdict of its last window with an outcome. That is a
 - A gateway that is cut off takes up to 1.5 s instead of 0.5 s for its last step of shutdown. A connected one stopped in 94 ms in all (one run).
 - A report of a period with registrations no longer reads the log to its end or start. Counts that arrive over 65 minutes late leave the row marked instead of filling it.
 - The inference remains for periods of earlier releases, about 400 lines. Without `pruned-gateways`, such a period of a pruned log has more marks unless the archive is passed.
-- 901 lines added and 480 deleted, without tests; about 130 of each only moved.
+- 901 lines added and 480 deleted, without tests; about 100 of each only moved.
