@@ -1,4 +1,6 @@
-# Unary responses differed from the server's own (partly open)
+# Unary responses differed from the server's own
+
+No response is rebuilt any more, which closed the open parts below: see [unary-stays-unary.md](unary-stays-unary.md).
 
 - **Found by** a model's review of the journal and the docs, and an independent tester (a model) of model servers.
 - **Symptom.** Responses lacked final characters, white space or error messages, or had extra fields. An output for which llama.cpp answers 500 was billed.

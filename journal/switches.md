@@ -12,4 +12,3 @@ cost of each is reasoned, not measured.
 | `--enable-profiling` | `/debug/pprof` | The same | To diagnose a node on a private address |
 | `worker --execution-log`, `dev --execution-logs` | A record of executions that is independent of the guard | The file grows by two lines a request | For the checker; `bench` does ([checker.md](checker.md)) |
 | `worker --backend-priority` | vLLM orders its own queue by class | Other vLLM configurations may refuse it | With `--scheduling-policy priority` ([worker-hang-detection.md](worker-hang-detection.md)) |
-| `worker --backend-stream-unary` | A slowdown shows at the first overdue token; a third to a half fewer requests are late | Fields that only unary responses have are lost | On SGLang, if no tenant reads `metadata` ([cancellation-and-progress.md](cancellation-and-progress.md)) |

@@ -109,7 +109,8 @@ func (b *Backend) parseStreamOptions(options string) (jsonObject, error) {
 		return nil, nil
 	}
 	return parseFields([]byte(options), prefix, func(name string) bool {
-		return forwardedStreamOptions[name] || len(b.config.ExtraFields) > 0 && slices.Contains(b.config.ExtraFields, prefix+name)
+		return forwardedStreamOptions[name] ||
+			len(b.config.ExtraFields) > 0 && slices.Contains(b.config.ExtraFields, prefix+name)
 	})
 }
 

@@ -37,7 +37,9 @@ func TestStreamThatItsOutputEndsIsBilledForItsDeliveredEvents(t *testing.T) {
 		for count := range uint32(test.eventCount) {
 			f.host.Emit(f.now, f.jobs[1], []byte(event), core.Tokens{Prompt: 7, Completion: count + 1})
 		}
-		acks := &protocol.Acks{Acks: []protocol.Ack{{Ticket: 1, HasDeliveredContent: true, DeliveredBytes: uint64(len(event))}}}
+		acks := &protocol.Acks{
+			Acks: []protocol.Ack{{Ticket: 1, HasDeliveredContent: true, DeliveredBytes: uint64(len(event))}},
+		}
 		if test.deliveredBytes != 0 {
 			f.host.HandleAcks(f.now, f.Session, acks)
 		}

@@ -1,0 +1,42 @@
+# A stream that its own output ends is billed for its delivered part
+
+## Problem
+
+Only completions and cancellations were billable. A tenant could end its own stream after any amount of text, with a `logit_bias` that forces invalid UTF-8 on llama.cpp or by passing `--max-output-bytes`, and pay nothing.
+A unary request did the same through the server's 500, whose message quotes the output. Validation of schemas would have added a third way.
+
+## Design
+
+- The causes `output_too_large` and the new `invalid_output` are billable for a stream, from shard entry 7 on. A cause of its own keeps the ledger's rule one line, and `worker_error` stays never billable.
+- The worker records the token count at the end of each content event. At such a failure it asks each attached gateway how many bytes it has written, and bills the last whole event. A silent gateway lowers the bill to what it has acknowledged, after 500 ms.
+- No 5xx text is forwarded, nor any error text after content.
+
+| Option for the amount | Why not |
+|---|---|
+| The tokens produced, as for a cancellation | A slow client can be megabytes behind, and a failed stream is discarded, so it would pay for text that it can never get |
+| Keep the stream readable until it is delivered, as a completion's | The leader counts the slot until the outcome, so a client that stops reading holds it until `request_timeout`, and that outcome is free |
+
+## Whose failure is an error event?
+
+No server has a status for "the output was bad": llama.cpp gives 500 both for a parser's error and for a failed batch, and vLLM gives 400 in a stream even when its engine has died.
+
+| Option | Result |
+|---|---|
+| Bill every error event after content | Bills a GPU fault and a full shared cache, which the promise calls unbilled failures |
+| Bill unless the message is a known fault of the server | Each new fault would be billed |
+| **Bill only a known error about the output** | Chosen: a doubt favours the tenant. A new message is free output until it is listed |
+
+The list has the messages of llama.cpp's binary, Ollama's source and vLLM's parsers. After content, any message about parsing, tools, schemas or UTF-8 counts, since Ollama alone has dozens.
+Ollama 0.24 ends a stream without any error after 31 equal tokens, which a tenant can ask for, so the worker counts repetitions. That is tested on the counter only, as are vLLM's messages on mocks.
+
+The same classification finds transient refusals: a 429 or 503 in any position, a 5xx that names a full queue or cache, and `abort` before content. None proves that the request never ran, so a key stays final.
+A request without a key gets `x-should-retry: true`, because its retry is a new request and the first was not billed.
+
+## Cost
+
+357 lines added and 89 deleted, without tests. 12 bytes for each content event of a running stream, in a reused slice, and one byte in each Ack. One more round trip to the gateways, only for such a failure.
+Tenants lose the text of llama.cpp's 500s for their own mistakes, such as a template's exception. The simulation checks the exact amount in 300 seeds.
+
+## Still free
+
+A stream that is preempted, loses a node, or runs into `request_timeout`. A tenant can reach the last on purpose, but the leader cannot tell it from a slow or hung server, and the promise lists it as a failure.
