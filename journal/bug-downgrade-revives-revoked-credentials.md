@@ -8,3 +8,4 @@
 - **Cost:** Earlier API keys get 503 after an upgrade if a restore on 0.3.0 was never acknowledged.
 - **Test:** `TestAPIKeysStaySuspendedAfterAGatewayReportOfAnEarlierRelease`.
 - **Open:** After a downgrade to 0.2.0 and the next upgrade, `usage` of the lost period is `final`, and earlier cursors are accepted (`TestUsageThatADowngradeLostIsNotFinal`). The logs equal those of a cluster that was stopped meanwhile, so no reader of them can know. `restore` could leave a file from which the next upgrade logs the loss. That needs a catalog record of a loss without an epoch, and was not built.
+- **Later.** The downgrade procedures were withdrawn, and that test with them.

@@ -6,3 +6,4 @@
 - **Fix:** It refuses directories of which the shorter ends in a later term.
 - **Cost:** At a gap, an archive's last segment is read. A lost history that is the shorter one is still omitted without an error.
 - **Test:** `TestGapDoesNotHideARestoredHistory`.
+- **Later.** Sources must be linked by the hash chain: copies-and-watermarks.md.

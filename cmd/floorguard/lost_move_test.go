@@ -74,22 +74,28 @@ func TestLateMergeKeepsTheRequestsOfBothShards(t *testing.T) {
 	c, host, tickets := rollBackPastMove(t)
 	key := c.file.APIKeys["acme"]
 	c.forceAcknowledgement()
-	var milliseconds int64
-	getRequestID := func(index int) string {
-		return fmt.Sprintf("%08x-%04x-7000-8000-%012x", milliseconds>>16, milliseconds&0xffff, index)
+	// Until the merge, the source admits only IDs that a gateway generates. No time in a UUIDv7 shows that it is new.
+	gatewayURL := c.file.ListNodes(pki.RoleGateway)[0].URL
+	c.waitForCompletionStatusAt(gatewayURL, key, http.StatusOK)
+	milliseconds := time.Now().Add(requestid.MaxLead - time.Second).UnixMilli()
+	getFutureID := func(int) string {
+		return fmt.Sprintf("%08x-%04x-7000-8000-000000000000", milliseconds>>16, milliseconds&0xffff)
 	}
-	var first completion
-	require.EventuallyWithT(t, func(collect *assert.CollectT) {
-		// The UUIDv7 must be dated after any that the lost history can have admitted.
-		milliseconds = time.Now().Add(requestid.MaxLead - time.Second).UnixMilli()
-		first = c.sendCompletionsWithIDs(key, getRequestID, 1)[0]
-		require.Equal(collect, http.StatusOK, first.status)
-	}, waitTimeout, pollInterval)
+	require.Equal(t, http.StatusServiceUnavailable, c.sendCompletionsWithIDs(key, getFutureID, 1)[0].status)
+	request, err := http.NewRequest(http.MethodPost, gatewayURL+"/v1/completions",
+		strings.NewReader(`{"model": "sim", "prompt": "Hello"}`))
+	require.NoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+key)
+	first, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	require.NoError(t, first.Body.Close())
+	require.Equal(t, http.StatusOK, first.StatusCode)
+	getRequestID := func(int) string { return first.Header.Get("X-Request-Id") }
 	c.startGuards(host)
 	c.waitUntilNodesAreReady()
 	c.requireSuccess("apply", "-f", writeFile(t, "tenants: [{name: new}]")) // It waits for the report of shard-1.
 	c.waitUntilKeyIsServed(key)
-	require.Equal(t, first.ticket, c.sendCompletionsWithIDs(key, getRequestID, 1)[0].ticket)
+	require.Equal(t, first.Header.Get("Floorguard-Ticket"), c.sendCompletionsWithIDs(key, getRequestID, 1)[0].ticket)
 	c.requireReplayedTickets(tickets)
 }
 

@@ -106,8 +106,12 @@ func TestLaterCheckpointSuppliesTheBillsAfterALostControlSegment(t *testing.T) {
 			lost.Restore = catalog.Restore{Epoch: 1, ResumedAt: getTime(10), Loss: catalog.LossAcknowledged}
 		}
 		log := openDirectories(t, controlLog{
-			changes:               map[int]catalog.Change{10: lost, 100: {Tenants: []catalog.Tenant{{ID: 2, Name: "created-later"}}}},
-			firstCheckpointSecond: 60, lostSeconds: []int{10},
+			changes: map[int]catalog.Change{
+				10:  lost,
+				100: {Tenants: []catalog.Tenant{{ID: 2, Name: "created-later"}}},
+			},
+			firstCheckpointSecond: 60,
+			lostSeconds:           []int{10},
 		}.write(t))
 		for from, expectedCount := range map[float64]int64{65: 2, 1: 8} {
 			usage, err := log.ComputeUsage(t.Context(), newRangeQuery(from, 81))
@@ -162,7 +166,9 @@ func TestLostControlSegmentHidesNoRestoreFromAnEarlierPeriod(t *testing.T) {
 // The checkpoint has only the second restore, which lost nothing of the range.
 func TestLaterRestoreInAGapHidesNoEarlierOne(t *testing.T) {
 	newRestore := func(epoch protocol.ClusterEpoch, lostAfter float64) catalog.Change {
-		return catalog.Change{Restore: catalog.Restore{Epoch: epoch, LostAfter: getTime(lostAfter), Loss: catalog.LossAcknowledged}}
+		return catalog.Change{
+			Restore: catalog.Restore{Epoch: epoch, LostAfter: getTime(lostAfter), Loss: catalog.LossAcknowledged},
+		}
 	}
 	log := openDirectories(t, controlLog{
 		changes: map[int]catalog.Change{50: newRestore(3, 1), 60: newRestore(5, 55)}, lostSeconds: []int{50, 60},

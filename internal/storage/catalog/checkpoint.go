@@ -35,7 +35,12 @@ type CheckpointWriter struct {
 
 // EncodeChange returns the entry for change, which follows current. sealedIndex is the end of the last sealed
 // segment. No part makes the entry exceed maxEntryBytes.
-func (w *CheckpointWriter) EncodeChange(current *Catalog, change *Change, sealedIndex uint64, maxEntryBytes int) []byte {
+func (w *CheckpointWriter) EncodeChange(
+	current *Catalog,
+	change *Change,
+	sealedIndex uint64,
+	maxEntryBytes int,
+) []byte {
 	isDue := w.remaining.TotalBytes == 0 || sealedIndex != w.sealedIndex && w.changeBytes >= w.remaining.TotalBytes
 	if isDue && len(w.remaining.Data) == 0 {
 		snapshot := codec.Append(nil, current.Snapshot())

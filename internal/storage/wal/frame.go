@@ -30,7 +30,7 @@ func (c RecoveryCause) String() string {
 }
 
 // Combine returns the cause of a replica that has both c and other. CauseRestored prevails,
-// because with it the operator accepts lost writes. CauseMoved yields to any cause, and CauseCopied to evidence of loss.
+// because with it the operator accepts lost writes. CauseMoved yields to any cause, and CauseCopied to a known loss.
 func (c RecoveryCause) Combine(other RecoveryCause) RecoveryCause {
 	if other == CauseRestored || c == CauseNone || c == CauseMoved && other != CauseNone ||
 		c == CauseCopied && other > CauseMoved {
