@@ -311,3 +311,14 @@ func TestStalledClientIsRestatedOnceOnANewLink(t *testing.T) {
 	h.runFor(busyTickInterval)
 	require.Empty(t, h.reads)
 }
+
+func TestEveryAckHasTheTenantAndWindowOfItsTicket(t *testing.T) {
+	h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
+	h.update(h.submit(request),
+		protocol.Update{State: protocol.StateAssigned, Worker: 1, Assignment: protocol.Assignment{ID: 1}, Window: 100})
+	h.sendResult(h.connectWorker(), protocol.Result{State: protocol.JobFinished, Body: []byte("response")})
+	for index, ack := range []protocol.Ack{request.newContentAck(true), request.newFinalAck().ack} {
+		require.EqualValues(t, assuredTenant, ack.Tenant, index)
+		require.Equal(t, protocol.Window(100), ack.Window, index)
+	}
+}

@@ -197,8 +197,11 @@ func (h *history) findOutage(of *machine, from, until time.Duration, accept func
 }
 
 // sumResultBytes bounds the storage that the tenant's results take on all workers.
-func (h *history) sumResultBytes(tenant protocol.TenantID) (sum int) {
-	const overheadBytes = 512
+func (h *history) sumResultBytes(tenant protocol.TenantID, hasResultStore bool) (sum int) {
+	overheadBytes := 512
+	if hasResultStore {
+		overheadBytes += 8 << 10
+	}
 	for _, ran := range h.executions {
 		if ran.completed && h.requests[ran.body.request].tenant == tenant {
 			sum += len(ran.output) + overheadBytes

@@ -95,6 +95,8 @@ type Scenario struct {
 	InboxLimits                                      shardhost.InboxLimits
 	// HasSmallOutputLimits lets one large result exceed the size limit, or fill a worker's storage.
 	HasSmallOutputLimits bool
+	// HasResultStore makes the workers write to a store that is slow and sometimes fails. No node reads it.
+	HasResultStore bool
 	// MinFlushInterval replaces a shorter protocol.ShardReply.FlushInterval, as if the leader had hundreds of
 	// idle gateways besides the simulated ones.
 	MinFlushInterval time.Duration

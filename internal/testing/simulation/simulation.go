@@ -303,7 +303,8 @@ func (s *simulation) checkLiveness() (healedAt time.Duration) {
 		isReclaimed := isHeadroomThin && recoveryRequest.Status.Outcome.Cause == protocol.CodePreempted &&
 			s.history.exceedsSlotShare(recoveryRequest.request.tenant, oldExecutions)
 		isStorageFull := s.HasSmallOutputLimits && recoveryRequest.Status.Outcome.Cause == protocol.CodeResultStorageFull &&
-			s.history.sumResultBytes(recoveryRequest.request.tenant) > smallUnfetchedBytes/assuredStorageDivisor
+			s.history.sumResultBytes(recoveryRequest.request.tenant, s.HasResultStore) >
+				smallUnfetchedBytes/assuredStorageDivisor
 		if !recoveryRequest.isCompleted() && !isReclaimed && !isStorageFull ||
 			recoveryRequest.ticket.Class != protocol.Assured {
 			s.history.fail(

@@ -86,6 +86,14 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+func TestCompletionsThatWaitForAResultStore(t *testing.T) {
+	runSeeds(t, func(seed uint64) simulation.Scenario {
+		drawn := simulation.DrawScenario(seed)
+		drawn.HasResultStore = true
+		return drawn
+	})
+}
+
 func TestMoves(t *testing.T) {
 	total := runSeeds(t, simulation.DrawMoveScenario)
 	if *seedCount >= 100 {

@@ -37,6 +37,9 @@ func (s *simulation) bootWorker(p *process) {
 		limits.MaxUnfetchedBytes = smallUnfetchedBytes
 	}
 	w.host = core.NewHost(limits, s.drawIncarnation)
+	if s.HasResultStore {
+		w.host.SetResultStore(0, "store")
+	}
 	w.hosted = w.host.AddWorker(
 		protocol.Registration{Name: p.name, Model: modelName, Address: p.name, Slots: s.WorkerSlots,
 			CapacityRPS: s.WorkerCapacityRPS, CancelDelay: s.CancelDelay},
@@ -59,6 +62,11 @@ func (w *worker) readClock() protocol.Time { return w.epoch.Add(w.readMonotonic(
 func (w *worker) step(call func(now protocol.Time)) {
 	now := w.readClock()
 	call(now)
+	for write, found := w.host.TakeWrite(); found; write, found = w.host.TakeWrite() {
+		w.schedule(w.drawDuration(time.Millisecond, 40*time.Millisecond), func() {
+			w.step(func(now protocol.Time) { w.host.FinishWrite(now, write, w.drawPercent(80)) })
+		})
+	}
 	if deadline := w.host.GetNextDeadline(); deadline < now.Add(time.Hour) {
 		w.timer.shorten(deadline.Sub(now))
 	}
