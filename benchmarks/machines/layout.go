@@ -61,7 +61,11 @@ func (m *machine) buildNode(role pki.Role, index int, host string, port, opsPort
 		Address: joinHostPort(host, port),
 		OpsURL:  "http://" + joinHostPort(host, opsPort),
 		LogFile: filepath.Join(m.outputDirectory, name+".log"),
-		Argv:    clusterfile.OverrideFlags(argv, m.scenario.Cluster.Arguments[string(role)], m.scenario.Cluster.Arguments[name]),
+		Argv: clusterfile.OverrideFlags(
+			argv,
+			m.scenario.Cluster.Arguments[string(role)],
+			m.scenario.Cluster.Arguments[name],
+		),
 	}}
 }
 

@@ -16,7 +16,10 @@ func OverrideFlags(argv []string, overrides ...[]string) []string {
 		var isOverridden bool
 		argv = append(slices.DeleteFunc(slices.Clone(argv), func(argument string) bool {
 			if strings.HasPrefix(argument, "--") {
-				isOverridden = slices.ContainsFunc(arguments, func(other string) bool { return getName(other) == getName(argument) })
+				isOverridden = slices.ContainsFunc(
+					arguments,
+					func(other string) bool { return getName(other) == getName(argument) },
+				)
 			}
 			return isOverridden
 		}), arguments...)

@@ -73,9 +73,8 @@ func newSharedCacheError(cause string, arguments ...any) error {
 }
 
 // checkCacheIsolation sets p.acceptsCacheSalt. Without Config.AllowSharedCache, it fails unless each endpoint of the
-// server is shown to keep the tenants' prompts apart.
-func (b *Backend) checkCacheIsolation(ctx context.Context, p *profile) error {
-	model := b.fetchModels(ctx).Get("0")
+// server is shown to keep the tenants' prompts apart. model is the first entry of its list.
+func (b *Backend) checkCacheIsolation(ctx context.Context, p *profile, model gjson.Result) error {
 	isOllama := p.progress == progressOllama || p.hasOllamaFingerprint
 	switch {
 	case !isOllama && !p.usesLlamaCppServer() && model.Get("owned_by").Str != "llamacpp": // Those ignore cache_salt.

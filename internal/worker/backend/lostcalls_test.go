@@ -35,7 +35,9 @@ func startSilentServer(t *testing.T, routes map[string]http.HandlerFunc) (*engin
 }
 
 func buildPageRoute(path, page string) map[string]http.HandlerFunc {
-	return map[string]http.HandlerFunc{path: func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, page) }}
+	return map[string]http.HandlerFunc{
+		path: func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, page) },
+	}
 }
 
 func TestLostRequestFailsOnAHealthyServer(t *testing.T) {

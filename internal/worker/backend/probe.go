@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -174,7 +175,8 @@ func (b *Backend) sendUnaryProbe(ctx context.Context, p *profile) (document, err
 	if err != nil {
 		return document{}, err
 	}
-	return parseDocument(body)
+	d, err := parseDocument(body)
+	return d, cmp.Or(err, p.checkResponseModel(&d))
 }
 
 // sendProbe returns the body of a response with status 200. It keeps its request open for minutes,

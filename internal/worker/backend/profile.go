@@ -51,6 +51,8 @@ type profile struct {
 	addsBOSToken bool
 	// samplingDefaults is the JSON object of llama.cpp's values for the fields that a request omits, or "".
 	samplingDefaults string
+	// responseModels, unless nil, are the only names of the model that a response may have.
+	responseModels []string
 	// contextTokens is the context length of a server that truncates prompts, or 0.
 	contextTokens int64
 	// probeTime is the latency of a probe, and so more than the time of a token. It is 0 before the first.
@@ -192,7 +194,9 @@ func (b *Backend) learnProfile(ctx context.Context) (*profile, error) {
 		p.addsBOSToken = b.checkBOSToken(ctx)
 		p.samplingDefaults = b.fetchGenerationSettings(ctx).Get("params").Raw
 	}
-	return p, b.checkCacheIsolation(ctx, p)
+	models := b.fetchModels(ctx)
+	b.learnResponseModels(ctx, p, models)
+	return p, b.checkCacheIsolation(ctx, p, models.Get("0"))
 }
 
 // fetchGenerationSettings returns llama.cpp's default_generation_settings, or an empty result.

@@ -3,6 +3,7 @@ package backend
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -37,6 +38,7 @@ func (m *modelChecker) checkModel(ctx context.Context, b *Backend, models gjson.
 	for _, name := range models.Get("[#.id,#.aliases|@flatten]|@flatten").Array() {
 		names = append(names, name.Str)
 	}
+	names = slices.Compact(names)
 	if len(names) == 0 {
 		return nil
 	}
@@ -72,4 +74,31 @@ func (b *Backend) refusesUnknownModel(ctx context.Context) bool {
 	probe := b.buildProbe(b.profile.Load(), 1, probeFields{"model": name})
 	result, _ := b.client.fetchReply(ctx, probe, b.config.ProbeTimeout)
 	return result.status >= http.StatusBadRequest && bytes.Contains(result.body, []byte(name))
+}
+
+// learnResponseModels sets p.responseModels for a llama.cpp with one model, which may restart between health checks.
+func (b *Backend) learnResponseModels(ctx context.Context, p *profile, models gjson.Result) {
+	if models.Get("#").Int() != 1 || models.Get("0.owned_by").Str != "llamacpp" {
+		return
+	}
+	p.responseModels = []string{models.Get("0.id").Str, b.getServerModel()} // An embeddings response has the request's.
+	if _, err := b.sendUnaryProbe(ctx, p); errors.Is(err, errWrongModel) {
+		p.responseModels = nil // This build names its model in another way.
+	}
+}
+
+// checkResponseModel fails if a response or an event names a model that is not in p.responseModels.
+func (p *profile) checkResponseModel(d *document) error {
+	if p.responseModels == nil {
+		return nil
+	}
+	for _, member := range d.members {
+		if member.name != "model" {
+			continue
+		}
+		if name := gjson.Parse(member.value).Str; !slices.Contains(p.responseModels, name) {
+			return fmt.Errorf("%w: expected %q, but a response names %q", errWrongModel, p.responseModels[0], name)
+		}
+	}
+	return nil
 }

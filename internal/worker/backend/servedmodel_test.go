@@ -75,3 +75,15 @@ func TestAnotherModelIsNotBilled(t *testing.T) {
 	listedName.Store("m")
 	f.waitForHealth(protocol.WorkerHealthy)
 }
+
+// The list stays the same, as it does until the next health check.
+func TestResponseOfAnotherModelOfLlamaCppIsNotBilled(t *testing.T) {
+	f := startFixture(t, startMock(t, func(writer http.ResponseWriter, request *http.Request) {
+		model := gjson.Get(readBody(request), "user").Raw
+		fmt.Fprint(writer, `{"model":`+model+`,`+unaryBody[1:])
+	}, buildPageRoute(modelsPath, `{"data":[{"id":"a.gguf","owned_by":"llamacpp"}]}`)), 1, 0)
+	for model, isBilled := range map[string]bool{"a.gguf": true, "m": true, "b.gguf": false} {
+		result, _ := f.runChat(fmt.Sprintf(`{"user":%q}`, model))
+		require.Equal(t, isBilled, result.Outcome.Billed, model)
+	}
+}
