@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -90,7 +91,7 @@ func (c *testCluster) archiveAndPrune(dataDirectory, archive string) {
 }
 
 func (c *testCluster) startNode(node clusterfile.Node, extraArguments ...string) {
-	c.file.FindNode(node.Name).PID = startProcess(c.T, clusterfile.OverrideFlags(node.Argv[1:], extraArguments)...).command.Process.Pid
+	c.file.FindNode(node.Name).PID = startProcess(c.T, slices.Concat(node.Argv[1:], extraArguments)...).command.Process.Pid
 	require.Eventually(c, func() bool { return isReady(node) }, waitTimeout, pollInterval, node.Name)
 }
 

@@ -86,7 +86,7 @@ func (c *testCluster) stopGuards(guards []clusterfile.Node) {
 }
 
 func (c *testCluster) launchGuard(guard clusterfile.Node, extraArguments ...string) *backgroundProcess {
-	process := startProcess(c.T, clusterfile.OverrideFlags(guard.Argv[1:], smallStorage, extraArguments)...)
+	process := startProcess(c.T, slices.Concat(guard.Argv[1:], smallStorage, extraArguments)...)
 	c.file.FindNode(guard.Name).PID = process.command.Process.Pid
 	return process
 }

@@ -61,16 +61,17 @@ func (v singleValue) Set(text string) error {
 	return v.Value.Set(text)
 }
 
-// rejectRepeatedFlags applies singleValue to each flag of command and its subcommands, except the lists.
+// listLikeFlags are those of which a user could expect several values to add up. Of any other flag that takes one
+// value, the last wins, so that a program can override a node's command line by appending to it.
+var listLikeFlags = []string{
+	"archive", "backend", "backend-model", "file", "model", "request-id", "scenario", "tenant", "tenants",
+}
+
+// rejectRepeatedFlags applies singleValue to the listLikeFlags of command and its subcommands, except the real lists.
 func rejectRepeatedFlags(command *cobra.Command) {
 	wrapValue := func(flag *pflag.Flag) {
-		switch flag.Value.(type) {
-		case pflag.SliceValue, singleValue:
-			return
-		}
-		flag.Value = singleValue{flag.Value, flag}
-		if flag.DefValue == "0s" {
-			flag.DefValue = "0" // The help omits only this spelling of a wrapped value's zero.
+		if _, isList := flag.Value.(pflag.SliceValue); !isList && slices.Contains(listLikeFlags, flag.Name) {
+			flag.Value = singleValue{flag.Value, flag}
 		}
 	}
 	command.Flags().VisitAll(wrapValue)

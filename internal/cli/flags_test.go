@@ -1,12 +1,11 @@
 package cli
 
 import (
-	"cmp"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
-	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 	"github.com/stretchr/testify/require"
 )
@@ -76,25 +75,22 @@ func TestBenchIgnoresTheClusterVariable(t *testing.T) {
 	}
 }
 
-func TestEveryCommandRejectsARepeatedSingleValueFlag(t *testing.T) {
-	var checkCommand func(command *cobra.Command)
-	checkCommand = func(command *cobra.Command) {
-		command.LocalFlags().VisitAll(func(flag *pflag.Flag) {
-			_, isList := flag.Value.(pflag.SliceValue)
-			argument := "--" + flag.Name + "=" + cmp.Or(flag.Value.String(), "2027-01")
-			if isList {
-				argument = "--" + flag.Name + "=1"
-			}
-			require.NoError(t, command.ParseFlags([]string{argument}), command.CommandPath())
-			if err := command.ParseFlags([]string{argument}); isList {
-				require.NoError(t, err, command.CommandPath())
-			} else {
-				require.ErrorContains(t, err, "--"+flag.Name+`" flag: the flag is repeated`, command.CommandPath())
-			}
-		})
-		for _, subcommand := range command.Commands() {
-			checkCommand(subcommand)
+func TestRepeatedFlagIsRejectedWhereAListCouldBeMeant(t *testing.T) {
+	parseTwice := func(path, flag string) error {
+		command, _, err := NewRootCommand().Find(strings.Fields(path))
+		require.NoError(t, err)
+		return command.ParseFlags([]string{flag, "1", flag, "2"})
+	}
+	for path, flags := range map[string]string{
+		"worker": "--model --backend --backend-model", "dev": "--model --backend --tenants", "apply": "-f",
+		"usage": "--tenant --model", "report": "--tenant --model", "audit export": "--tenant --model --request-id",
+		"key create": "--tenant", "bench": "--scenario --backend",
+	} {
+		for flag := range strings.FieldsSeq(flags) {
+			require.ErrorContains(t, parseTwice(path, flag), "the flag is repeated", "%s %s", path, flag)
 		}
 	}
-	checkCommand(NewRootCommand())
+	for _, flag := range []string{"--gomaxprocs", "--slots", "--guards"} {
+		require.NoError(t, parseTwice("worker", flag))
+	}
 }

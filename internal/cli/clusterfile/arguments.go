@@ -6,7 +6,7 @@ import (
 )
 
 // OverrideFlags returns argv with each list of overrides appended in turn, after the removal of the flags that the list
-// names. A command refuses a repeated flag. Flags have the form --name, --name=value or --name value.
+// names. A command refuses some repeats. Flags have the form --name, --name=value or --name value.
 func OverrideFlags(argv []string, overrides ...[]string) []string {
 	getName := func(argument string) string {
 		name, _, _ := strings.Cut(argument, "=")

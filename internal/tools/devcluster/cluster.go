@@ -202,7 +202,7 @@ func (c *Cluster) findProcess(name string) (*process, error) {
 
 func (c *Cluster) startNodeLocked(node *clusterfile.Node, extraArguments []string) error {
 	started := *node
-	started.Argv = clusterfile.OverrideFlags(node.Argv, extraArguments)
+	started.Argv = slices.Concat(node.Argv, extraArguments)
 	child, err := startProcess(started, selectExtras(c.options.ExtraEnvironment, started), func(exit *os.ProcessState) {
 		c.printWarning("%s exited (%s) and is not restarted; its log is %s", started.Name, exit, started.LogFile)
 	})

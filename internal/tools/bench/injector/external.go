@@ -86,7 +86,7 @@ func (p ExternalProcesses) RestartNode(name string, extraArguments ...string) er
 	if err != nil {
 		return err
 	}
-	command := exec.Command(node.Argv[0], clusterfile.OverrideFlags(node.Argv[1:], extraArguments)...)
+	command := exec.Command(node.Argv[0], slices.Concat(node.Argv[1:], extraArguments)...)
 	command.Stdout = logFile
 	command.Stderr = logFile
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
