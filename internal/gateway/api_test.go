@@ -189,7 +189,7 @@ func testResources(t *testing.T, c *cluster) {
 func testAbsoluteForm(t *testing.T, c *cluster) {
 	gateway, err := url.Parse(c.GetFile().FindNode("gateway-1").URL)
 	require.NoError(t, err)
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, gateway.String()+"/v1/models?", nil)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, gateway.String()+"/v1/models?limit=1", nil)
 	require.NoError(t, err)
 	request.Header.Set("Authorization", "Bearer "+c.GetFile().APIKeys["acme"])
 	response, err := (&http.Transport{Proxy: http.ProxyURL(gateway), DisableKeepAlives: true}).RoundTrip(request)
@@ -212,12 +212,7 @@ func testBadInput(t *testing.T, c *cluster) {
 		{400, "invalid_request", call{tenant: "strict", body: valid}},
 		{400, "invalid_request", call{async: true, body: formatChat(1, true)}},
 		{400, "invalid_request", newLookup("a", "?wait=soon")},
-		{400, "invalid_request", newLookup("a", "?wait=1s&wait=2s")},
-		{400, "invalid_request", newLookup("a", "?request_id=b")},
-		{400, "invalid_request", newLookup("a", "?timeout=1s")},
 		{400, "invalid_request", call{method: http.MethodGet, path: "/v1/usage?from=2020-01&to=2020-02"}},
-		{400, "invalid_request", call{method: http.MethodGet, path: "/v1/models?limit=1"}},
-		{400, "invalid_request", call{path: "/v1/chat/completions?stream=true", body: valid}},
 		{400, "request_id_expired", call{id: "01600000-0000-7000-8000-000000000000", body: valid}},
 		{404, "model_not_found", call{body: `{"model":"<none>","messages":[]}`}},
 		{404, "request_not_found", newLookup("unknown", "")},

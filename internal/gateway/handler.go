@@ -84,7 +84,7 @@ func (x *exchange) route() *apiError {
 	for endpoint, endpointPath := range protocol.EndpointPaths {
 		if string(path) == endpointPath {
 			x.Endpoint = protocol.Endpoint(endpoint)
-			return x.serveMethod(header.IsPost(), "POST", query, (*exchange).serveInference)
+			return x.serveMethod(header.IsPost(), "POST", (*exchange).serveInference)
 		}
 	}
 	name, err := url.PathUnescape(string(path))
@@ -93,38 +93,26 @@ func (x *exchange) route() *apiError {
 	case err != nil:
 		return newInvalidRequest("", "the path has invalid percent-encoding")
 	case name == "/v1/models":
-		return x.serveMethod(isGet, "GET, HEAD", query, (*exchange).serveModels)
+		return x.serveMethod(isGet, "GET, HEAD", (*exchange).serveModels)
 	case name == "/v1/contracts":
-		return x.serveMethod(isGet, "GET, HEAD", query, (*exchange).serveContracts)
+		return x.serveMethod(isGet, "GET, HEAD", (*exchange).serveContracts)
 	case name == "/v1/usage":
-		return x.serveMethod(
-			isGet,
-			"GET, HEAD",
-			query,
-			func(x *exchange) *apiError { return x.submitQuery(lifecycle.KindUsage) },
-		)
+		return x.serveMethod(isGet, "GET, HEAD", func(x *exchange) *apiError { return x.serveUsage(string(query)) })
 	case strings.HasPrefix(name, modelsPrefix):
 		return x.serveMethod(
 			isGet,
 			"GET, HEAD",
-			query,
 			func(x *exchange) *apiError { return x.serveModel(name[len(modelsPrefix):]) },
 		)
 	case strings.HasPrefix(name, requestsPrefix):
-		return x.serveMethod(isGet || header.IsDelete(), "GET, HEAD, DELETE", nil, func(x *exchange) *apiError {
+		return x.serveMethod(isGet || header.IsDelete(), "GET, HEAD, DELETE", func(x *exchange) *apiError {
 			return x.serveLookup([]byte(name[len(requestsPrefix):]), string(query))
 		})
 	}
 	return errPathNotFound
 }
 
-// serveMethod authenticates the request and calls serve, unless unreadQuery, which serve would ignore, has a parameter.
-func (x *exchange) serveMethod(
-	isAllowed bool,
-	allow string,
-	unreadQuery []byte,
-	serve func(*exchange) *apiError,
-) *apiError {
+func (x *exchange) serveMethod(isAllowed bool, allow string, serve func(*exchange) *apiError) *apiError {
 	if !isAllowed {
 		x.allow = allow
 		return &apiError{http.StatusMethodNotAllowed, "invalid_request", "", "this path accepts only " + allow}
@@ -144,11 +132,6 @@ func (x *exchange) serveMethod(
 	x.Attempt.Key = key.ID
 	x.account = x.view.accounts[x.view.catalog.FindTenantIndex(key.Tenant)]
 	x.conn.SetAccount(&x.account.Account)
-	if len(unreadQuery) > 0 {
-		if _, err := urlquery.Parse(string(unreadQuery), nil); err != nil {
-			return newInvalidRequest("", "%s", err)
-		}
-	}
 	return serve(x)
 }
 
@@ -312,15 +295,16 @@ func (x *exchange) serveInference() *apiError {
 	return nil
 }
 
-func (x *exchange) serveLookup(requestID []byte, query string) *apiError {
-	allowed := []string{"wait"}
-	if len(requestID) == 0 {
-		allowed = append(allowed, "request_id")
-	}
-	parameters, err := urlquery.Parse(query, allowed)
-	if err != nil {
+// serveUsage refuses every parameter, because the totals of all time would pass for those that it selects.
+func (x *exchange) serveUsage(query string) *apiError {
+	if _, err := urlquery.Parse(query, nil); err != nil {
 		return newInvalidRequest("", "%s", err)
 	}
+	return x.submitQuery(lifecycle.KindUsage)
+}
+
+func (x *exchange) serveLookup(requestID []byte, query string) *apiError {
+	parameters, err := url.ParseQuery(query)
 	if len(requestID) == 0 {
 		requestID = []byte(parameters.Get("request_id"))
 	}
@@ -333,7 +317,7 @@ func (x *exchange) serveLookup(requestID []byte, query string) *apiError {
 	if x.conn.GetHeader().IsDelete() {
 		kind, x.Wait = lifecycle.KindCancel, cancelWait
 	}
-	if parameters.Has("wait") {
+	if err == nil && parameters.Has("wait") {
 		x.Wait, err = time.ParseDuration(parameters.Get("wait"))
 	}
 	if err != nil || x.Wait < 0 || x.Wait > maxLookupWait {
