@@ -55,10 +55,13 @@ type location struct {
 	nameBytes int
 	// parseCount bounds the parses that the server follows there at once.
 	parseCount int
+	// collisionCount counts the other subschemas with the same rule name. The converter tries each for a free suffix.
+	collisionCount int
 }
 
 func (l location) enterChild(name string) location {
-	return location{l.depth + 1, l.nameBytes + len(name) + 1, l.parseCount}
+	l.depth, l.nameBytes = l.depth+1, l.nameBytes+len(name)+1
+	return l
 }
 
 // Copy is a schema for a response format.
@@ -124,6 +127,9 @@ func (c *copier) checkLimits(depth int) bool {
 		c.setError("%w", errTimeout)
 	case depth > maxDepth:
 		c.setError(`the schema nests over %d levels, or its "$ref" refers to itself outside a property or item`, maxDepth)
+	case c.propertyCost > maxPropertyCost:
+		c.setError(`the schema has too many properties for the model server: list more of them in "required", ` +
+			"and name them in ASCII")
 	case c.copiedCount > 2*maxSubschemas || c.grammarBytes > maxGrammarBytes:
 		c.setError("the schema expands to over %d subschemas or %d bytes of grammar", 2*maxSubschemas, maxGrammarBytes)
 	}
@@ -145,6 +151,7 @@ func (c *copier) copyList(schemas []*node, getLocation func(index int) location)
 // selectKeywords takes nil for the empty schema.
 func (c *copier) selectKeywords(schema *node, at location) keywords {
 	c.copiedCount++
+	c.propertyCost += at.collisionCount * (at.nameBytes + ruleBytes) / 4
 	c.grammarBytes += 2*at.nameBytes + ruleBytes
 	c.peakParses = max(c.peakParses, at.parseCount)
 	enforced := keywords{}

@@ -15,15 +15,19 @@ const (
 	maxCount = 1990
 	// maxRepetitions bounds Compiler.repetitionCount. A server builds a rule for each, while no slot generates.
 	maxRepetitions = 200_000
-	// maxOptionalCost bounds the sum over all objects of their optional properties times the bytes of those rules.
+	// maxPropertyCost bounds the sum over all objects of their optional properties times the bytes of those rules.
+	// It also includes the collisions of rule names.
 	// The converter's time is proportional to it, and about 0.3 s at this limit of about 500 properties in one object.
-	maxOptionalCost = 40_000_000
+	maxPropertyCost = 40_000_000
 	// maxInteger bounds the magnitude of an integer's bound.
 	maxInteger = 999_999_999_999_999_999
 )
 
 // plainName matches the names beside which the servers can allow other properties. They put each byte into a class.
 var plainName = regexp.MustCompile(`^[\w $@.-]{1,128}$`)
+
+// ruleNameSeparator matches what the converter replaces in the name of a rule.
+var ruleNameSeparator = regexp.MustCompile(`[^a-zA-Z0-9]+`)
 
 // property is one that the server's grammar names.
 type property struct {
@@ -65,11 +69,16 @@ func listAllowedNames(schema *node) []*node {
 
 func (c *copier) addObject(enforced keywords, schema *node, at location) {
 	properties := c.listProperties(schema)
+	ruleNameCounts := map[string]int{}
+	for _, p := range properties {
+		ruleNameCounts[ruleNameSeparator.ReplaceAllString(p.name, "-")]++
+	}
 	var names, requiredNames []string
 	copies, hasPlainNames, optionalBytes := map[string]string{}, true, 0
 	for _, p := range properties {
 		// A property has a rule for its key and value. An optional one has another for the properties after it.
 		child, nameCount := at.enterChild(p.name), 7
+		child.collisionCount = (at.collisionCount+1)*ruleNameCounts[ruleNameSeparator.ReplaceAllString(p.name, "-")] - 1
 		if names = append(names, p.name); p.isRequired {
 			requiredNames, nameCount = append(requiredNames, p.name), 2
 		} else {
@@ -79,10 +88,8 @@ func (c *copier) addObject(enforced keywords, schema *node, at location) {
 		copies[p.name] = c.copySchema(p.schema, child)
 		hasPlainNames = hasPlainNames && plainName.MatchString(p.name)
 	}
-	c.optionalCost += (len(names) - len(requiredNames)) * optionalBytes * at.parseCount
-	if c.optionalCost > maxOptionalCost {
-		c.setError(`the schema has too many optional properties for the model server: list more of them in "required"`)
-	}
+	c.propertyCost += (len(names) - len(requiredNames)) * optionalBytes * at.parseCount
+	c.checkLimits(at.depth)
 	if len(names) > 0 || schema.getValue("properties").IsObject() {
 		enforced["properties"] = formatObject(names, func(name string) string { return copies[name] })
 	}

@@ -57,7 +57,10 @@ func (c *copier) copyDefinition(target *node, at location) *definition {
 	c.definitions[target] = copied
 	outerPeak := c.peakParses
 	c.peakParses = 0
-	copied.text = c.copySchema(target, location{at.depth + 1, len("ref-defs-000"), at.parseCount})
+	copied.text = c.copySchema(
+		target,
+		location{depth: at.depth + 1, nameBytes: len("ref-defs-000"), parseCount: at.parseCount},
+	)
 	if c.peakParses <= maxParses {
 		copied.growth = (c.peakParses + at.parseCount - 1) / at.parseCount
 	}

@@ -17,7 +17,9 @@ const (
 	maxPatternDepth = 24
 	// maxNormalizedBytes bounds its text, in which a class such as \p{L} lists its ranges.
 	maxNormalizedBytes = 64 << 10
-	lookaroundName     = "floorguard_lookaround"
+	// maxFoldedPatternBytes bounds a case-insensitive pattern, in which package syntax takes up to 3 ms for a class.
+	maxFoldedPatternBytes = 256
+	lookaroundName        = "floorguard_lookaround"
 )
 
 // countLimits are tried in order. A repetition with a larger count loses its upper bound.
@@ -54,6 +56,8 @@ var (
 	classToken   = regexp.MustCompile(`(?s)-\\[dDsSwW]|` + escapeToken)
 )
 
+var foldingFlag = regexp.MustCompile(`\(\?[msU]*i`)
+
 const escapeToken = `\\u[[:xdigit:]]{4}|\\u\{[[:xdigit:]]+\}|\\.`
 
 // normalizer rewrites a pattern in the syntax that both servers read: literals, classes, groups and quantifiers,
@@ -76,7 +80,8 @@ type normalizedPattern struct {
 // normalizePattern returns an empty text if the pattern has no form on which the servers are fast.
 func (c *Compiler) normalizePattern(pattern string) normalizedPattern {
 	for _, countLimit := range countLimits {
-		if len(pattern) > maxPatternBytes || c.ctx.Err() != nil {
+		isSlowToParse := len(pattern) > maxFoldedPatternBytes && foldingFlag.MatchString(pattern)
+		if len(pattern) > maxPatternBytes || isSlowToParse || c.ctx.Err() != nil {
 			break
 		}
 		n := normalizer{countLimit: countLimit}

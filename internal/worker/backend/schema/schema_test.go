@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 	"time"
+	"unicode/utf8"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -69,6 +70,15 @@ func TestValidationEndsWithItsContext(t *testing.T) {
 	}
 }
 
+func TestValidationHasABoundedStack(t *testing.T) {
+	schema := strings.Repeat(`{"not":`, 100) + `{"items":{"$ref":"#"}}` + strings.Repeat("}", 100)
+	validator, err := parseSchema(t, schema).Compile()
+	require.NoError(t, err)
+	for depth, expected := range map[int]error{10: nil, 100: ErrTooComplex} {
+		assert.Equal(t, expected, validator.Validate(t.Context(), strings.Repeat("[", depth)+strings.Repeat("]", depth)))
+	}
+}
+
 func TestSchemaCannotReadALocalFile(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "schema.json")
 	require.NoError(t, os.WriteFile(path, []byte(`{}`), 0o600))
@@ -89,6 +99,7 @@ func TestLimitsOfARequest(t *testing.T) {
 		"10000 objects":   `{"allOf":[` + strings.Repeat("true,", maxSubschemas) + `true]}`,
 		"128 levels":      strings.Repeat(`{"not":`, 200) + "{}" + strings.Repeat("}", 200),
 		"1024 bytes":      `{"properties":{"` + strings.Repeat("a", maxPathBytes) + `":{}}}`,
+		"bytes together":  `{"` + strings.Repeat("a", 1000) + `":[` + strings.Repeat("1,", 3000) + `1]}`,
 		"too many digits": `{"minimum":1e999999}`,
 		"1000000":         `{"anyOf":[` + strings.Join(references, ",") + `]}`,
 	} {
@@ -106,7 +117,18 @@ func TestOptionalPropertiesAreLimitedOverAllSchemas(t *testing.T) {
 	_, err := parsed.CopyForFormat()
 	require.NoError(t, err)
 	_, err = parsed.CopyForTool(false)
-	require.ErrorContains(t, err, "too many optional properties")
+	require.ErrorContains(t, err, "too many properties")
+}
+
+func TestPropertiesWithOneRuleNameAreLimited(t *testing.T) {
+	for count, isAccepted := range map[rune]bool{900: true, 1200: false} {
+		var names []string
+		for index := range count {
+			names = append(names, string('一'+index))
+		}
+		_, err := parseSchema(t, `{"required":`+encodeJSON(names)+`}`).CopyForFormat()
+		assert.Equal(t, isAccepted, err == nil, count)
+	}
 }
 
 func TestNormalizedPatterns(t *testing.T) {
@@ -200,7 +222,7 @@ func FuzzSchema(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text, output string) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		if !json.Valid([]byte(text)) {
+		if !json.Valid([]byte(text)) || !utf8.ValidString(text) {
 			return
 		}
 		parsed, err := NewCompiler(ctx).Parse(text)

@@ -18,6 +18,8 @@ const (
 	// maxValues bounds the JSON values, and maxSubschemas the objects and booleans among them.
 	maxValues     = 50_000
 	maxSubschemas = 10_000
+	// maxTotalPathBytes bounds the paths of all values. The library compares those of all pairs of subschemas.
+	maxTotalPathBytes = 2 << 20
 	// maxReferencedValues bounds a schema's values times its different references, for each of which a server copies it.
 	maxReferencedValues = 1_000_000
 )
@@ -36,12 +38,12 @@ var errTimeout = errors.New("the schema takes too long to compile")
 
 // Compiler takes the schemas of one request.
 type Compiler struct {
-	ctx                                                    context.Context
-	byteCount, valueCount, subschemaCount, referencedCount int
+	ctx                                                                    context.Context
+	byteCount, valueCount, subschemaCount, referencedCount, totalPathBytes int
 	// copiedCount counts the subschemas of all copies, and repetitionCount the sum of their lengths and counts.
 	copiedCount, repetitionCount int
-	// grammarBytes is an upper bound of the length of their grammars. optionalCost is as in maxOptionalCost.
-	grammarBytes, optionalCost int
+	// grammarBytes is an upper bound of the length of their grammars. propertyCost is as in maxPropertyCost.
+	grammarBytes, propertyCost int
 }
 
 // NewCompiler returns a Compiler whose methods fail once ctx is done.
@@ -117,6 +119,7 @@ func (c *Compiler) Parse(text string) (*Schema, error) {
 }
 
 func (c *Compiler) parseValue(value gjson.Result, depth, pathBytes int, references map[string]bool) (*node, error) {
+	c.totalPathBytes += pathBytes
 	if c.valueCount++; value.IsObject() || value.IsBool() {
 		c.subschemaCount++
 	}
@@ -126,6 +129,8 @@ func (c *Compiler) parseValue(value gjson.Result, depth, pathBytes int, referenc
 			maxValues, maxSubschemas)
 	case depth > maxDepth || pathBytes > maxPathBytes:
 		return nil, fmt.Errorf("the schema has a path of over %d levels or %d bytes", maxDepth, maxPathBytes)
+	case c.totalPathBytes > maxTotalPathBytes:
+		return nil, fmt.Errorf("the paths of the schema's values exceed %d bytes together", maxTotalPathBytes)
 	case value.Type == gjson.Number && isNumberTooLong(value.Raw):
 		return nil, fmt.Errorf("the schema's number %.30s has too many digits", value.Raw)
 	case value.Type != gjson.JSON:

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"runtime"
 	"strings"
 	"time"
 
@@ -20,7 +21,10 @@ const (
 	matchTimeout = 200 * time.Millisecond
 	// maxBacktrackingEntries bounds the memory of one match to 32 MiB.
 	maxBacktrackingEntries = 4 << 20
-	maxPatternBytes        = 8192
+	// maxStackFrames bounds the recursion of a validation. It is checked once in stackCheckInterval subschemas.
+	maxStackFrames     = 10_000
+	stackCheckInterval = 256
+	maxPatternBytes    = 8192
 )
 
 // The errors of Validate name no keyword or location, because those would tell part of an unbilled output.
@@ -35,7 +39,8 @@ type Validator struct {
 	// negation accepts what the schema refuses. Within "not" the library stops at the first error, and describes none.
 	negation *jsonschema.Schema
 	// ctx is that of the current compilation or validation.
-	ctx context.Context
+	ctx        context.Context
+	visitCount int
 }
 
 // Compile fails if the schema is invalid, or refers to another document.
@@ -81,19 +86,21 @@ func (v *Validator) compileDraft(document any, draft *jsonschema.Draft) (err err
 		return err
 	}
 	for _, subschema := range subschemas {
-		v.addContextCheck(subschema)
+		v.addLimitCheck(subschema)
 	}
 	return nil
 }
 
-// addContextCheck makes each visit of subschema check v.ctx. The library has no context, but calls a format's
-// function before it visits any other subschema.
-func (v *Validator) addContextCheck(subschema *jsonschema.Schema) {
+// addLimitCheck makes each visit of subschema check v.ctx and the stack. The library has no limits, but calls a
+// format's function before it visits any other subschema.
+func (v *Validator) addLimitCheck(subschema *jsonschema.Schema) {
 	format := subschema.Format
 	// A pattern beside a format is the generator's own definition of that format.
 	isAsserted := format != nil && formatPatterns[format.Name] != "" && subschema.Pattern == nil
 	subschema.Format = &jsonschema.Format{Validate: func(value any) error {
-		if v.ctx.Err() != nil {
+		v.visitCount++
+		isTooDeep := v.visitCount%stackCheckInterval == 0 && runtime.Callers(maxStackFrames, make([]uintptr, 1)) > 0
+		if isTooDeep || v.ctx.Err() != nil {
 			panic(ErrTooComplex)
 		}
 		if isAsserted {
