@@ -361,3 +361,16 @@ func TestContinuedAssistantMessageIsValidatedWhole(t *testing.T) {
 		}
 	}
 }
+
+func TestLlamaCppGetsSamplingFieldsThatResembleFatalOnes(t *testing.T) {
+	t.Parallel()
+	f := startToolCallFixture(t)
+	for _, fields := range []string{
+		`"tools":[{"type":"function","function":{"name":"f","parameters":{"type":[]}}}],"tool_choice":"none"`,
+		`"response_format":{},"repeat_penalty":0,"typical_p":-1`,
+		`"response_format":{"type":"json_object"},"repeat_penalty":0,"repeat_last_n":0`,
+	} {
+		result, _ := f.runChat(llamaChat + `"max_tokens":1,` + fields + `}`)
+		assert.True(t, result.Outcome.Billed, "%s: %s", fields, result.Body)
+	}
+}
