@@ -31,7 +31,7 @@ Nine known issues were billed outputs that violated their schema, and six more k
 - A choice that `max_tokens` cut was not checked at all, although its earlier tool calls were complete.
 - A stream that continues an assistant's message lacks that message, and was reported as invalid JSON.
 - A random model writes exponents of 16 digits. Refusing them failed valid output, so the validator shortens them.
-- The converter's own time had no limit, and a unary request cannot be cancelled meanwhile. Measured on llama.cpp: 0.3 s for 500 optional properties and 2.0 s for 1,000; 2.4 s for 500 references in 18,000 values; 8.4 s for 4,900 properties with Chinese names, which all get one rule name. These get 400 from about 0.3 s.
+- The converter's own time had no limit, and a unary request cannot be cancelled meanwhile. Measured on llama.cpp: 0.3 s for 500 optional properties and 2.0 s for 1,000; 2.4 s for 500 references in 18,000 values; 8.4 s for 4,900 properties with Chinese names, which all get one rule name. These get 400 from about 0.3 s, except for the properties of a chat on llama.cpp, where the worker times the conversion before it lends a reserved slot; its limit is 30 times higher.
 
 ## Cost
 

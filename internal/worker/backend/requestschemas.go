@@ -66,6 +66,7 @@ func (o *jsonObject) prepareSchemas(p *profile, c *call) (*outputValidator, erro
 	v := new(outputValidator)
 	err := c.runSchemaWork(func(ctx context.Context) (err error) {
 		compiler, isChat := schema.NewCompiler(ctx), c.job.Endpoint != protocol.EndpointCompletions
+		compiler.AllowsSlowConversion = isChat && p.usesLlamaCppServer() // See checkSchemaTime.
 		if v.format, err = o.prepareFormat(compiler, p, isChat); err == nil && isChat {
 			v.tools, err = o.prepareTools(compiler, p)
 		}

@@ -127,7 +127,7 @@ func (c *copier) checkLimits(depth int) bool {
 		c.setError("%w", errTimeout)
 	case depth > maxDepth:
 		c.setError(`the schema nests over %d levels, or its "$ref" refers to itself outside a property or item`, maxDepth)
-	case c.propertyCost > maxPropertyCost:
+	case c.propertyCost > maxSlowPropertyCost, c.propertyCost > maxPropertyCost && !c.AllowsSlowConversion:
 		c.setError(`the schema has too many properties for the model server: list more of them in "required", ` +
 			"and name them in ASCII")
 	case c.copiedCount > 2*maxSubschemas || c.grammarBytes > maxGrammarBytes:

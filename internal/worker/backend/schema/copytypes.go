@@ -19,6 +19,8 @@ const (
 	// It also includes the collisions of rule names.
 	// The converter's time is proportional to it, and about 0.3 s at this limit of about 500 properties in one object.
 	maxPropertyCost = 40_000_000
+	// maxSlowPropertyCost, of about 2,700 properties, applies with Compiler.AllowsSlowConversion.
+	maxSlowPropertyCost = 30 * maxPropertyCost
 	// maxInteger bounds the magnitude of an integer's bound.
 	maxInteger = 999_999_999_999_999_999
 )

@@ -38,6 +38,9 @@ var errTimeout = errors.New("the schema takes too long to compile")
 
 // Compiler takes the schemas of one request.
 type Compiler struct {
+	// AllowsSlowConversion says that a slow conversion of the copies holds no slot that a contract needs.
+	AllowsSlowConversion bool
+
 	ctx                                                                    context.Context
 	byteCount, valueCount, subschemaCount, referencedCount, totalPathBytes int
 	// copiedCount counts the subschemas of all copies, and repetitionCount the sum of their lengths and counts.
