@@ -19,7 +19,7 @@ Three more rules proved necessary:
 - **Lanes.** A unary job that waits for an unreserved slot would block the streams behind it, so those have their own lanes.
 - **A new leader** finds no job short before 16 completions, so a small pool would refuse every best-effort unary request while its contracts are idle. The worker declares its probe's latency as an upper time for each token.
 - **Schemas.** A wrong guess was that `max_tokens` bounds a job. One with 8 tokens and 2,500 optional properties held all 4 slots for over a minute, and 8 of 10 in-floor requests failed.
-  `/apply-template` takes as long as the conversion (6 ms for 1.8 kB, 74 ms for 6.5 kB, 2 s for 32 kB, 32 s for 82 kB) and uses no slot. A short job with over 4 KiB of schemas now runs it first, preemptibly, and gets 429 if it is slow: 0 of 10 failed, twice.
+  `/apply-template` takes as long as the conversion (6 ms for 1.8 kB, 74 ms for 6.5 kB, 2 s for 32 kB, 32 s for 82 kB) and uses no slot. A short job with over 4 KiB of schemas now runs it first, preemptibly, and gets 429 if it is slow twice: 0 of 10 failed.
   Closing an overdue unary request instead would let the server start it later, beyond `--slots`.
 
 ## Cost in lending

@@ -45,15 +45,20 @@ func (b *Backend) prepareCall(c *call) (err error) {
 	return err
 }
 
-// checkSchemaTime blocks. /apply-template converts the schemas as the generation would.
+// checkSchemaTime blocks. /apply-template converts the schemas as the generation would. A stall of the machine can
+// also make it slow, so a second measurement confirms that.
 func (b *Backend) checkSchemaTime(c *call) error {
-	start := time.Now()
-	_, err := b.fetchForCall(c, "/apply-template", c.request.body)
-	if duration, limit := time.Since(start), c.job.Assignment.MaxPromptDelay; err == nil && duration > limit {
-		const format = `{"code":"overloaded","type":"rate_limit_error","message":"the model server needs %s for the ` +
-			`schemas, and a best-effort unary request may borrow a reserved slot for %s; set \"stream\", or shorten them"}`
-		return &serverError{status: http.StatusTooManyRequests, body: fmt.Appendf(nil, format,
-			duration.Round(time.Millisecond), limit.Round(time.Millisecond))}
+	var duration time.Duration
+	limit := c.job.Assignment.MaxPromptDelay
+	for range 2 {
+		start := time.Now()
+		_, err := b.fetchForCall(c, "/apply-template", c.request.body)
+		if duration = time.Since(start); err != nil || duration <= limit {
+			return err
+		}
 	}
-	return err
+	const format = `{"code":"overloaded","type":"rate_limit_error","message":"the model server needs %s for the ` +
+		`schemas, and a best-effort unary request may borrow a reserved slot for %s; set \"stream\", or shorten them"}`
+	return &serverError{status: http.StatusTooManyRequests, body: fmt.Appendf(nil, format,
+		duration.Round(time.Millisecond), limit.Round(time.Millisecond))}
 }
