@@ -27,7 +27,8 @@ No server has a status for "the output was bad": llama.cpp gives 500 both for a 
 | **Bill only a known error about the output** | Chosen: a doubt favours the tenant. A new message is free output until it is listed |
 
 The list has the messages of llama.cpp's binary, Ollama's source and vLLM's parsers. After content, any message about parsing, tools, schemas or UTF-8 counts, since Ollama alone has dozens.
-Ollama 0.24 ends a stream without any error after 31 equal tokens, which a tenant can ask for, so the worker counts repetitions. That is tested on the counter only, as are vLLM's messages on mocks.
+Ollama 0.24 ends a stream without any error after 31 equal tokens, which a tenant can ask for, so the worker counts repetitions. The server calls that an abort, so both rules apply: a unary request stays an unbilled failure, and a stream is billed, because a schema's final `const` would otherwise make any output free.
+vLLM's messages are tested only on mocks.
 
 The same classification finds transient refusals: a 429 or 503 in any position, a 5xx that names a full queue or cache, and `abort` before content. None proves that the request never ran, so a key stays final.
 A request without a key gets `x-should-retry: true`, because its retry is a new request and the first was not billed.
