@@ -12,7 +12,7 @@ Each call has its own last progress. It fails only with evidence besides its dur
 | Option | Result |
 |---|---|
 | A timeout for each request | Fails long unary requests, and every request behind another's long prompt |
-| Fail a call once a later request was served | A stall of the whole server can end with a probe's answer just before the call's next token. So the overtaking must last for half of `--lost-timeout` |
+| Fail a call once a later request was served | A stall of the whole server can end with a probe's answer just before the call's next token. So the overtaking must last for a quarter of `--lost-timeout` |
 | Constant counters alone | llama.cpp's `/slots` is constant during a prompt, so no slot may be processing. A failed read of the counters is no evidence |
 | `--hang-timeout` as the limit | 10 s is within a slow schema's compilation or a media download. The limit is 20 s, and 60 s if tokens are hidden or a slot is free |
 | Withdraw a full, silent server without counters | Any tenant's long unary requests would remove capacity. It is `unconfirmed` instead |
@@ -24,7 +24,8 @@ A llama.cpp whose `/props` blocks counts as reloading only if it reported `is_sl
 A replacement got the slot of a stream that had ended, so a 2 s abort measured 23 to 47 ms, and 10 of 30 conforming requests were late. With `ignore_eos` it measures 2.02 s, and none is late.
 For a server that ignores the field, a slow trial beside an early end now gives `never`. So does one whose delay is about the length of an output: without that check, a delay of 600 ms measured 247 ms.
 
-We also tried to discard fast trials beside an early end. Every server with instant outputs then got the assumed 1 s instead of 11 ms, which ends lending for deadlines under 4 s. That was undone.
+A fast trial beside an early end repeats the load, up to three times: a mock that ignores the field measured 19 to 22 ms without that, in four of four runs.
+We first discarded all such trials. Every server with instant outputs then got the assumed 1 s instead of 11 ms, which ends lending for deadlines under 4 s. That was undone.
 
 ## Cost
 

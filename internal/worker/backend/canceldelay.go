@@ -23,6 +23,8 @@ const (
 	trialTimeout     = 15 * time.Second
 	// cancelDelayMargin covers the jitter of timers and sockets.
 	cancelDelayMargin = 10 * time.Millisecond
+	// maxRefills bounds the loads that are repeated because an output ended beside a fast trial.
+	maxRefills = 3
 )
 
 // updateCancelDelay measures the cancel delay and the PrefillTokenTime if the worker has no job, and declares them to
@@ -85,6 +87,7 @@ type measurement struct {
 	// A server notices a closed stream at its next write, and a closed unary request only if it polls.
 	streamTrials, unaryTrials trialSeries
 	measuredTokenTime         time.Duration
+	refillCount               int
 }
 
 // measureCancelDelay replaces requests one at a time, and returns the longest extra wait of a replacement for its
@@ -138,7 +141,7 @@ func (m *measurement) getOpenSeries() *trialSeries {
 // runLoad fills an idle server and runs trials. If more are needed, it leaves the server idle.
 func (m *measurement) runLoad(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
-	l := &load{measurement: m, started: make(chan *loadRequest), ended: ctx.Done()}
+	l := &load{measurement: m, started: make(chan *loadRequest), ended: ctx.Done(), loadStart: time.Now()}
 	defer l.requests.Wait()
 	defer cancel()
 
@@ -207,8 +210,14 @@ func (l *load) runTrials(ctx context.Context) {
 			result = l.runTrial(ctx, series == &l.streamTrials)
 		}
 		// The end of a stream may be reported after the first token in its slot.
-		if result.isSlow && sleep(ctx, cancelDelayMargin) && l.hasEarlyEnd.Load() {
-			result.isIgnored = true // The replacement may have waited for that end.
+		mayRefill := series == &l.streamTrials && l.refillCount < maxRefills && time.Since(l.loadStart) >= minStallDelay
+		if (result.isSlow || mayRefill) && sleep(ctx, cancelDelayMargin) && l.hasEarlyEnd.Load() {
+			if !result.isSlow { // The replacement may have got that output's slot.
+				l.refillCount++
+				l.waitForRequests(ctx, trialTimeout)
+				return
+			}
+			result.isIgnored = true // It may have waited for that end.
 		}
 		if discarded != nil && sleep(ctx, cancelDelayMargin) && !l.isServerFull() {
 			// A closed request that still runs ends before its replacement.
@@ -254,7 +263,8 @@ type load struct {
 	started chan *loadRequest
 	running []*loadRequest
 	// ended is closed after the measurement.
-	ended <-chan struct{}
+	ended     <-chan struct{}
+	loadStart time.Time
 	// firstTokenTime is the latency of the first stream, on an idle server.
 	firstTokenTime time.Duration
 	tokenTime      tokenTimer

@@ -65,7 +65,7 @@ func (b *Backend) findLossEvidence(now protocol.Time, c *call, prefillTime time.
 	progress, showsTokens := c.getLastProgress(), c.showsTokens()
 	timeout, longTimeout := b.config.LostTimeout+prefillTime, weakEvidenceFactor*b.config.LostTimeout+prefillTime
 	// One stall of the whole server overtakes a call at most at its end, so the overtaking must have lasted.
-	isOvertaken := c.overtakenAt > progress && b.lastServedStart.Sub(c.overtakenAt) >= b.config.LostTimeout/2
+	isOvertaken := c.overtakenAt > progress && b.lastServedStart.Sub(c.overtakenAt) >= b.config.LostTimeout/4
 	silence := b.lastServedStart.Sub(progress)
 	switch {
 	case b.problem != nil && showsTokens && now.Sub(max(progress, b.withdrawnAt)) >= timeout,
