@@ -53,6 +53,12 @@ func TestLargeClockStepFailsNoTicket(t *testing.T) {
 	}
 }
 
+func TestKeylessRequestsOfLostGatewaysAreCredited(t *testing.T) {
+	run := runScenario(t, "keyless")
+	run.assertAnswered("000 connection_reset", "200 connection_reset")
+	assert.Positive(t, run.Credits)
+}
+
 func TestShortScenarios(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{"two-shards", "partial-partitions", "guard-processes", "guard-disks", "third-lost", "gateways", "clocks-of-a-majority"} {

@@ -29,6 +29,7 @@ func (b *Bench) Collect(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	b.waitForCredits(ctx, run, plan.Scenario)
 	b.printProgress("reading the audit log")
 	remoteConfig, err := remote.NewConfig(b.Cluster)
 	if err != nil {

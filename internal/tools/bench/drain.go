@@ -3,10 +3,13 @@ package bench
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/base/wait"
 	"github.com/floorguard/floorguard/internal/guard/admin"
+	"github.com/floorguard/floorguard/internal/tools/bench/scenario"
+	"github.com/floorguard/floorguard/internal/tools/checker/history"
 )
 
 // Drain waits until no shard has had an open ticket for flushDelay, so that execution logs and audit
@@ -29,6 +32,20 @@ func (b *Bench) Drain(ctx context.Context, timeout time.Duration) error {
 		if !wait.Sleep(ctx, flushDelay) {
 			return ctx.Err()
 		}
+	}
+}
+
+// creditDelay is the 30 s of silence after which a gateway's undelivered keyless results are credited, and 5 s for
+// the election that restarts them.
+const creditDelay = 35 * time.Second
+
+// waitForCredits waits until the audit log must have every credit of a keyless request that a fault can have caused.
+func (b *Bench) waitForCredits(ctx context.Context, run *history.Run, s *scenario.Scenario) {
+	delay := time.Until(time.UnixMicro(run.GetEnd()).Add(creditDelay))
+	if delay > 0 && slices.ContainsFunc(run.Tenants, func(tenant history.Tenant) bool { return tenant.SendsKeyless }) &&
+		slices.ContainsFunc(s.Phases, func(phase scenario.Phase) bool { return len(phase.Faults) > 0 }) {
+		b.printProgress("waiting %.0f s for the credits of keyless requests", delay.Seconds())
+		wait.Sleep(ctx, delay)
 	}
 }
 

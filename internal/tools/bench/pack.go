@@ -33,6 +33,9 @@ func (b *Bench) Pack(ctx context.Context, part int, guards []string) error {
 	if part < 0 || part >= run.Parts {
 		return fmt.Errorf("--part must be from 0 to %d, got %d", run.Parts-1, part)
 	}
+	if len(guards) > 0 {
+		b.waitForCredits(ctx, run, plan.Scenario)
+	}
 	logs, err := b.newLogOpener(guards)
 	if err != nil {
 		return err

@@ -257,6 +257,7 @@ func describeRun(s *scenario.Scenario, cluster *clusterfile.File, status *admin.
 	var floorSum, capacity uint64
 	for _, tenant := range s.ListTenants() {
 		tenant.Shard = shards[tenant.Name]
+		tenant.SendsKeyless = tenant.Group.Shares.Keyless > 0
 		if s.MovesTenant(tenant.Name) {
 			tenant.Shard = len(run.ShardVoters) // It depends on several shards, so the checker counts any shard's outage.
 		}

@@ -106,6 +106,9 @@ func (c *blockCoder) decodeValues(encoding columnEncoding, count int) (err error
 	return nil
 }
 
+// hasMoreColumns is false at the end of a block of a release up to 0.3.1, which lacks the last columns.
+func (c *blockCoder) hasMoreColumns() bool { return !c.isDecoding || len(c.block) > 0 }
+
 type integer interface {
 	~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int64
 }
@@ -190,6 +193,9 @@ var executionKind = recordKind[history.Execution]{
 		codeColumn(c, records, asVarint, func(e *history.Execution) *uint32 { return &e.CompletionTokens })
 		codeColumn(c, records, asVarint, func(e *history.Execution) *uint16 { return &e.Node })
 		codeColumn(c, records, asVarint, func(e *history.Execution) *history.State { return &e.State })
+		if c.hasMoreColumns() {
+			codeColumn(c, records, asFixed64, func(e *history.Execution) *uint64 { return &e.Ticket })
+		}
 	},
 }
 
@@ -211,5 +217,12 @@ var eventKind = recordKind[history.AuditEvent]{
 		codeBoolColumn(c, records, func(e *history.AuditEvent) *bool { return &e.Assured })
 		codeBoolColumn(c, records, func(e *history.AuditEvent) *bool { return &e.Conforming })
 		codeBoolColumn(c, records, func(e *history.AuditEvent) *bool { return &e.Billed })
+		if c.hasMoreColumns() {
+			codeColumn(c, records, asFixed64, func(e *history.AuditEvent) *uint64 { return &e.GeneratedID })
+			codeColumn(c, records, asDelta, func(e *history.AuditEvent) *int64 { return &e.Arrival })
+		}
 	},
 }
+
+// keylessEventKind holds the events with a GeneratedID. Their Request is a hash of it, below keylessBucketCount.
+var keylessEventKind = recordKind[history.AuditEvent]{"keyless_events", eventKind.getOrder, eventKind.codeColumns}

@@ -58,6 +58,9 @@ func checkInPartitions(ctx context.Context, directory string, partitionBits int)
 	if err := packs.applySummaries(total); err != nil {
 		return nil, err
 	}
+	if err := packs.joinKeylessEvents(ctx, total); err != nil {
+		return nil, err
+	}
 	if err := checkPartitions(ctx, packs.partitions, total); err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"net/http"
 	"slices"
 
 	"github.com/floorguard/floorguard/internal/tools/checker/history"
@@ -15,6 +16,8 @@ func (t *aggregate) checkCredits(r *request, ticket *ticket) {
 	if len(credits) == 0 {
 		if hasAttempt(func(a *history.Attempt) bool { return a.Code == history.CodeResultLost }) {
 			t.reportRequest(ruleWrongCredit, r, "its client got result_lost, but the audit log has no credit")
+		} else if t.isKeylessResultLost(r, ticket) {
+			t.reportRequest(ruleLostResult, r, "it was billed and not credited, but its client did not get the result")
 		}
 		return
 	}
@@ -38,6 +41,25 @@ func (t *aggregate) checkCredits(r *request, ticket *ticket) {
 	}
 }
 
+// isKeylessResultLost reports whether a billed completion without a key needs a credit: no attempt received it,
+// and its client either stayed, or left before a gateway can have written any of it.
+func (t *aggregate) isKeylessResultLost(r *request, ticket *ticket) bool {
+	if !r.isKeyless() || !ticket.outcome.Billed || ticket.outcome.State != history.StateCompleted ||
+		slices.ContainsFunc(r.attempts, func(a history.Attempt) bool { return isReceived(&a) }) {
+		return false
+	}
+	switch submit := &r.attempts[0]; {
+	case submit.Status == http.StatusAccepted: // The result is stored, and checkResultDelivery applies.
+		return false
+	case submit.Failure != history.FailureDisconnect && submit.Failure != history.FailureTimeout:
+		return true
+	case submit.Has(history.FlagStream):
+		return submit.FirstToken == 0 && !t.mayHaveLostContent(r, submit)
+	default:
+		return !t.mayHaveWrittenResult(r, submit)
+	}
+}
+
 // isReceived reports whether the attempt got a whole result.
 func isReceived(attempt *history.Attempt) bool {
 	return attempt.State == history.StateCompleted && attempt.Code == history.CodeNone && attempt.Completion != 0
@@ -50,6 +72,8 @@ func (t *aggregate) mayHaveLostResult(r *request, ticket *ticket, end int64) boo
 	}
 	return ticket.outcome.Node == history.NoNode || hasFailed(t.timeline.workers[ticket.outcome.Node]) ||
 		slices.ContainsFunc(r.attempts, func(a history.Attempt) bool {
-			return a.Failure != history.FailureNone || hasFailed(t.timeline.gateways[a.Gateway])
+			// Without a key, a client cannot ask again after an inconclusive answer.
+			return a.Failure != history.FailureNone || hasFailed(t.timeline.gateways[a.Gateway]) ||
+				r.isKeyless() && a.Code == history.CodeGuardUnavailable
 		})
 }

@@ -47,6 +47,12 @@ func (t *aggregate) getLastWriteTime(attempt *history.Attempt) int64 {
 	return attempt.GetEndTime() + (t.run.Limits.MaxLag + t.run.Limits.ClockTolerance).Microseconds()
 }
 
+// mayHaveWrittenResult reports whether the whole result can have been in flight when an attempt's connection ended.
+func (t *aggregate) mayHaveWrittenResult(r *request, attempt *history.Attempt) bool {
+	return attempt.Failure != history.FailureNone &&
+		(len(r.executions) == 0 || t.isOnFailingGateway(attempt) || r.executions[0].End <= t.getLastWriteTime(attempt))
+}
+
 // checkResultDelivery checks that only the client's own absence leaves a billed result undelivered.
 func (t *aggregate) checkResultDelivery(r *request, ticket *ticket) {
 	var expired *history.Attempt
@@ -56,9 +62,7 @@ func (t *aggregate) checkResultDelivery(r *request, ticket *ticket) {
 			continue
 		}
 		// A worker may discard a result that a gateway has written whole, whether or not the client read it.
-		mayHaveBeenWritten := attempt.Failure != history.FailureNone &&
-			(len(r.executions) == 0 || t.isOnFailingGateway(attempt) || r.executions[0].End <= t.getLastWriteTime(attempt))
-		if isReceived(attempt) || mayHaveBeenWritten {
+		if isReceived(attempt) || t.mayHaveWrittenResult(r, attempt) {
 			return
 		}
 		if attempt.Code == history.CodeResultExpired {

@@ -98,7 +98,7 @@ func (f *fixture) addCompletion(tenant uint16, at int64, assured bool) *records 
 		attempt.Flags |= history.FlagAssured
 	}
 	r.executions = []history.Execution{
-		{Key: attempt.Key, Start: at + 2*millisecond, End: at + 22*millisecond, FirstToken: 5000,
+		{Key: attempt.Key, Ticket: attempt.Decision, Start: at + 2*millisecond, End: at + 22*millisecond, FirstToken: 5000,
 			HealthyService: 20_000, PromptTokens: 64, CompletionTokens: 16, State: history.StateCompleted},
 	}
 	r.events = []history.AuditEvent{
@@ -250,12 +250,13 @@ func (f *fixture) writeExecutions(output io.Writer, node int) {
 			user := f.run.ID.AppendUser(nil, e.Key)
 			_, _ = fmt.Fprintf(
 				output,
-				`{"event":"start","worker":%q,"slots":%d,"execution":"%s-%d","user":%q,"time_us":%d}`+"\n",
+				`{"event":"start","worker":%q,"slots":%d,"execution":"%s-%d","user":%q,"ticket":%q,"time_us":%d}`+"\n",
 				worker.Name,
 				worker.Slots,
 				user,
 				index,
 				user,
+				formatDecision(e.Ticket),
 				e.Start,
 			)
 			if e.End != 0 {
@@ -299,6 +300,10 @@ func (f *fixture) writeAudit(output io.Writer, usage []history.TenantUsage) {
 	classes := map[bool]string{true: "assured", false: "best_effort"}
 	for _, r := range f.requests {
 		for _, e := range r.events {
+			requestID := f.run.ID.MakeRequestID(e.Request, 0).String()
+			if e.GeneratedID != 0 {
+				requestID = fmt.Sprint("generated-", e.GeneratedID)
+			}
 			_, _ = fmt.Fprintf(
 				output,
 				`{"type":%q,"time":%q,"id":%q,"tenant":%q,"model":"sim","request_id":%q,"window":%d,"class":%q,"code":%q,"state":%q,"worker":%q,"conforming":%t,"billed":%t,"prompt_tokens":%d,"completion_tokens":%d}`+"\n",
@@ -306,7 +311,7 @@ func (f *fixture) writeAudit(output io.Writer, usage []history.TenantUsage) {
 				formatTime(e.Time),
 				formatDecision(e.Decision),
 				f.run.Tenants[e.Tenant].Name,
-				f.run.ID.MakeRequestID(e.Request, 0),
+				requestID,
 				e.Window,
 				classes[e.Assured],
 				e.Code,

@@ -21,14 +21,14 @@ const auditChunkBytes = 1 << 20
 func (e *runData) ingestAuditSlice(
 	ctx context.Context,
 	slice AuditSlice,
-	events *recordWriter[history.AuditEvent],
+	events, keylessEvents *recordWriter[history.AuditEvent],
 ) (auditSummary, error) {
 	summary := auditSummary{Index: slice.Index}
 	source, err := slice.Open()
 	if err != nil {
 		return summary, err
 	}
-	err = ingestAudit(ctx, source, e.run, events, &summary)
+	err = ingestAudit(ctx, source, e.run, events, keylessEvents, &summary)
 	err = errors.Join(err, source.Close())
 	if slice.RepeatsCapacities {
 		summary.Capacities = nil
@@ -46,7 +46,7 @@ func ingestAudit(
 	ctx context.Context,
 	source io.Reader,
 	run *history.Run,
-	events *recordWriter[history.AuditEvent],
+	events, keylessEvents *recordWriter[history.AuditEvent],
 	summary *auditSummary,
 ) error {
 	type chunk struct {
@@ -59,8 +59,9 @@ func ingestAudit(
 	group, ctx := errgroup.WithContext(ctx)
 	for range runtime.GOMAXPROCS(0) {
 		group.Go(func() error {
-			batch := events.newBatch()
+			batch, keylessBatch := events.newBatch(), keylessEvents.newBatch()
 			defer batch.flush()
+			defer keylessBatch.flush()
 			for next := range queue {
 				for line := range strings.Lines(next.text) {
 					event, capacity, err := parser.Parse(strings.TrimSpace(line))
@@ -71,7 +72,11 @@ func ingestAudit(
 						next.capacities = append(next.capacities, capacity)
 					case event.Type == history.AuditCredit:
 						next.credits = append(next.credits, event)
-					case event.Type != history.AuditOther:
+					case event.Type == history.AuditOther:
+					case event.GeneratedID != 0:
+						event.Request = event.GeneratedID % keylessBucketCount
+						keylessBatch.add(event)
+					default:
 						batch.add(event)
 					}
 				}
@@ -154,6 +159,9 @@ func (e *runData) ingestExecutions(
 		usage.edges = append(usage.edges, execution.Start<<1|1, end<<1)
 		if !execution.IsOfAnotherRun && int(execution.Tenant) < len(e.run.Tenants) {
 			execution.Node = uint16(summary.Node)
+			if !e.run.Tenants[execution.Tenant].SendsKeyless {
+				execution.Ticket = 0 // Only joinKeylessEvents reads it, and it does not compress.
+			}
 			batch.add(execution.Execution)
 		}
 	})

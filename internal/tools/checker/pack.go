@@ -134,11 +134,12 @@ func (e *runData) ingestSources(ctx context.Context, blocks *blockFile, sources 
 	attempts := newRecordWriter(&attemptKind, blocks)
 	executions := newRecordWriter(&executionKind, blocks)
 	events := newRecordWriter(&eventKind, blocks)
+	keylessEvents := newRecordWriter(&keylessEventKind, blocks)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for position, slice := range sources.AuditSlices {
 		group.Go(func() (err error) {
-			index.AuditSlices[position], err = e.ingestAuditSlice(ctx, slice, events)
+			index.AuditSlices[position], err = e.ingestAuditSlice(ctx, slice, events, keylessEvents)
 			return err
 		})
 	}
@@ -165,7 +166,7 @@ func (e *runData) ingestSources(ctx context.Context, blocks *blockFile, sources 
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	index.Blocks = slices.Concat(attempts.finish(), executions.finish(), events.finish())
+	index.Blocks = slices.Concat(attempts.finish(), executions.finish(), events.finish(), keylessEvents.finish())
 	return index, nil
 }
 

@@ -26,6 +26,8 @@ type packSet struct {
 	auditSliceCount int
 	// partitions maps a partition's number to its blocks.
 	partitions map[uint64][]storedBlock
+	// keylessPartitions has the blocks of keylessEventKind.
+	keylessPartitions map[uint64][]storedBlock
 }
 
 type storedBlock struct {
@@ -40,6 +42,8 @@ func newPackSet(data *runData) *packSet {
 		workers:     make(map[int]workerSummary),
 		auditSlices: make(map[int]auditSummary),
 		partitions:  make(map[uint64][]storedBlock),
+
+		keylessPartitions: make(map[uint64][]storedBlock),
 	}
 }
 
@@ -124,13 +128,21 @@ func (s *packSet) addPack(indexPath string) error {
 		if block == nil || !block.isValid() {
 			return fmt.Errorf("block %d has an invalid kind, size or count of records", position)
 		}
-		s.partitions[block.Partition] = append(s.partitions[block.Partition], storedBlock{block, file})
+		s.addBlock(storedBlock{block, file})
 	}
 	return s.addSources(&index)
 }
 
+func (s *packSet) addBlock(block storedBlock) {
+	partitions := s.partitions
+	if block.Kind == keylessEventKind.name {
+		partitions = s.keylessPartitions
+	}
+	partitions[block.Partition] = append(partitions[block.Partition], block)
+}
+
 func (l *blockLocation) isValid() bool {
-	return slices.Contains([]string{attemptKind.name, executionKind.name, eventKind.name}, l.Kind) &&
+	return slices.Contains([]string{attemptKind.name, executionKind.name, eventKind.name, keylessEventKind.name}, l.Kind) &&
 		0 < l.RecordCount && l.RecordCount <= blockRecords && 0 < l.Size && l.Size <= maxBlockBytes
 }
 

@@ -24,6 +24,15 @@ type records struct {
 
 // checkPartitions applies the per-request checks. Each goroutine holds one partition, of about 40 MB.
 func checkPartitions(ctx context.Context, partitions map[uint64][]storedBlock, total *aggregate) error {
+	return visitPartitions(ctx, partitions, func(partition records) {
+		part := newAggregate(total.runData)
+		part.checkRecords(partition)
+		total.merge(part)
+	})
+}
+
+// visitPartitions calls visit concurrently. Its argument is valid until it returns.
+func visitPartitions(ctx context.Context, partitions map[uint64][]storedBlock, visit func(records)) error {
 	numbers := slices.Sorted(maps.Keys(partitions))
 	group, ctx := errgroup.WithContext(ctx)
 	var next atomic.Int64
@@ -39,9 +48,7 @@ func checkPartitions(ctx context.Context, partitions map[uint64][]storedBlock, t
 				if err != nil {
 					return err
 				}
-				part := newAggregate(total.runData)
-				part.checkRecords(records)
-				total.merge(part)
+				visit(records)
 			}
 		})
 	}
@@ -81,6 +88,7 @@ func (l *recordLoader[T]) loadRecords(kind *recordKind[T], blocks []storedBlock)
 		_, readErr := block.file.ReadAt(l.buffer, block.Offset)
 		start := len(l.unsorted)
 		l.unsorted = slices.Grow(l.unsorted, block.RecordCount)[:start+block.RecordCount]
+		clear(l.unsorted[start:])
 		l.coder.block = l.buffer
 		kind.codeColumns(&l.coder, l.unsorted[start:])
 		if err := cmp.Or(readErr, l.coder.err); err != nil {

@@ -35,7 +35,9 @@ type Report struct {
 	Exclusions  Exclusions      `json:"exclusions"`
 	// Answers counts attempts by status and error code.
 	Answers map[string]int64 `json:"answers"`
-	Tenants []TenantResult   `json:"tenants"`
+	// Credits counts the tickets whose bills were reversed.
+	Credits int            `json:"credits"`
+	Tenants []TenantResult `json:"tenants"`
 	// Tuning describes the pinning, nice values and extra arguments that bench applied.
 	Tuning []string `json:"tuning"`
 	// Gateways starts with the worst one.
@@ -180,6 +182,7 @@ func (t *aggregate) fillReport(report *Report) {
 		label := fmt.Sprintf("%03d %s %s", answer.status, answer.code, answer.failure)
 		report.Answers[strings.Join(strings.Fields(label), " ")] += count
 	}
+	report.Credits = len(t.credits)
 	report.Faults = t.observations.Faults
 	report.Tuning = append([]string{}, slices.Compact(t.observations.Tuning)...)
 	report.Exclusions.AttemptsOnFailingGateway = t.sumCounter(countLostOnFailingGateway)

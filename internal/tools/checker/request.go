@@ -40,6 +40,11 @@ type request struct {
 	tickets []ticket
 }
 
+// isKeyless reports whether the request had no Idempotency-Key. Its first attempt is then its only submission.
+func (r *request) isKeyless() bool {
+	return len(r.attempts) > 0 && r.attempts[0].Has(history.FlagKeyless)
+}
+
 func (r *request) findTicket(id uint64) *ticket {
 	for index := range r.tickets {
 		if r.tickets[index].id == id {
@@ -111,6 +116,11 @@ func (t *aggregate) checkRecords(partition records) {
 
 // reportRequest reports one violation about a request, with the request ID to look up in the audit log.
 func (t *aggregate) reportRequest(rule rule, r *request, format string, arguments ...any) {
+	if r.isKeyless() {
+		t.reportViolation(rule, r.start, 1, "tenant %s, keyless request with user %s: %s", t.run.Tenants[r.key.Tenant].Name,
+			t.run.ID.AppendUser(nil, r.key), fmt.Sprintf(format, arguments...))
+		return
+	}
 	var createdMs int64
 	if len(r.attempts) > 0 && r.attempts[0].Has(history.FlagTimestampedID) {
 		createdMs = r.start / 1000

@@ -49,9 +49,10 @@ func (r *Report) WriteText(output io.Writer) error {
 	}
 	fmt.Fprintf(
 		&text,
-		"Left out of P7 (of them late): %s\nAnswers: %s\n",
+		"Left out of P7 (of them late): %s\nAnswers: %s\nCredits: %d\n",
 		strings.Join(excluded, ", "),
 		strings.Join(answers, ", "),
+		r.Credits,
 	)
 	fmt.Fprintf(
 		&text,

@@ -75,7 +75,9 @@ func (g *generator) newExchange(c *call, kind history.Kind, gateway uint16, sche
 	if c.Has(workload.Stream) && kind == history.KindSubmit {
 		e.attempt.Flags |= history.FlagStream
 	}
-	if c.id.Version() == 7 {
+	if c.Has(workload.Keyless) {
+		e.attempt.Flags |= history.FlagKeyless
+	} else if c.id.Version() == 7 {
 		e.attempt.Flags |= history.FlagTimestampedID
 	}
 	g.progress.Open++
@@ -100,10 +102,26 @@ func (g *generator) finishAttempt(e *exchange, retryAfterMs int64) {
 	g.attempts.Write(attempt)
 	g.progress.Open--
 	g.progress.count(attempt)
+	if c := e.call; c.Has(workload.Keyless) && c.mayRetry(attempt) {
+		// Without a key, a retry is a new request. The old call only follows its ticket, if it has one.
+		retry := &call{Request: c.Request, retriesLeft: c.retriesLeft - 1}
+		retry.Key.Request, c.retriesLeft = g.schedule.TakeNumber(), 0
+		if now < g.drainDeadline {
+			g.scheduleAttempt(retry, history.KindSubmit, g.chooseOtherGateway(attempt.Gateway), now+getRetryDelay(retryAfterMs))
+		}
+	}
 	if kind, delay, more := g.chooseNextAttempt(e.call, attempt, retryAfterMs); more && now < g.drainDeadline {
 		g.scheduleAttempt(e.call, kind, g.chooseOtherGateway(attempt.Gateway), now+delay)
 	}
 }
+
+func (c *call) mayRetry(attempt *history.Attempt) bool {
+	return attempt.Kind == history.KindSubmit && c.retriesLeft > 0 &&
+		(attempt.Failure != history.FailureNone && attempt.State == history.StateUnknown ||
+			attempt.Has(history.FlagShouldRetry) && (attempt.Status != 429 || c.Group.RetryOverloaded))
+}
+
+func getRetryDelay(retryAfterMs int64) int64 { return max(retryAfterMs*1000, reconnectDelay) }
 
 // chooseNextAttempt is the client's policy: retry as the server advises, and follow every ticket to its outcome.
 func (g *generator) chooseNextAttempt(
@@ -116,12 +134,10 @@ func (g *generator) chooseNextAttempt(
 	}
 	resolved := attempt.State != history.StateUnknown
 	c.hasOpenTicket = (c.hasOpenTicket || attempt.Has(history.FlagTicket)) && !resolved
-	retryable := attempt.Failure != history.FailureNone && !resolved ||
-		attempt.Has(history.FlagShouldRetry) && (attempt.Status != 429 || c.Group.RetryOverloaded)
 	switch {
-	case attempt.Kind == history.KindSubmit && retryable && c.retriesLeft > 0:
+	case c.mayRetry(attempt):
 		c.retriesLeft--
-		return history.KindSubmit, max(retryAfterMs*1000, reconnectDelay), true
+		return history.KindSubmit, getRetryDelay(retryAfterMs), true
 	case c.hasOpenTicket && c.Has(workload.Cancel):
 		c.Behavior = c.Behavior&^workload.Cancel | workload.Async
 		return history.KindCancel, g.random.Int64N(followUpDelay), true

@@ -7,11 +7,13 @@ import (
 	"net/url"
 	"slices"
 
+	"github.com/google/uuid"
 	"golang.org/x/sys/unix"
 
 	"github.com/floorguard/floorguard/internal/base/prefetch"
 	"github.com/floorguard/floorguard/internal/net/eventloop"
 	"github.com/floorguard/floorguard/internal/tools/bench/scenario"
+	"github.com/floorguard/floorguard/internal/tools/bench/workload"
 	"github.com/floorguard/floorguard/internal/tools/checker/history"
 )
 
@@ -231,6 +233,10 @@ func (g *generator) endExchange(e *exchange, r *response, failure history.Failur
 		r = g.acquireResponse()
 	}
 	interpretResponse(r, &e.attempt)
+	if e.call.Has(workload.Keyless) && e.attempt.Kind == history.KindSubmit {
+		// After an invalid ID, the lookup finds nothing, and the checker reports a silent ticket.
+		e.call.id, _ = uuid.ParseBytes(r.requestID)
+	}
 	g.finishAttempt(e, r.retryAfterMs)
 	r.reset()
 	g.freeResponses = append(g.freeResponses, r)

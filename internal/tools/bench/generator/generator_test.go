@@ -133,10 +133,38 @@ func TestLoad(t *testing.T) {
 		t.Run(string(protocol), func(t *testing.T) {
 			t.Parallel()
 			t.Run("EveryBehaviorFollowsItsTicketToTheOutcome", testEveryBehaviorFollowsItsTicketToTheOutcome)
+			t.Run("KeylessRetryIsANewRequest", testKeylessRetryIsANewRequest)
 			t.Run("LargeBodiesAreRetriedOnAnotherGateway", testLargeBodiesAreRetriedOnAnotherGateway)
 			t.Run("UnansweredRequestsDoNotHoldBackLaterOnes", testUnansweredRequestsDoNotHoldBackLaterOnes)
 			t.Run("SilentGatewayCausesTimeouts", testSilentGatewayCausesTimeouts)
 		})
+	}
+}
+
+func testKeylessRetryIsANewRequest(t *testing.T) {
+	t.Parallel()
+	const requestID = "0190a0b0-0000-7000-8000-000000000001"
+	gatewayURL := startGateway(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		assert.Empty(t, request.Header.Get("Idempotency-Key"))
+		writer.Header().Set("Floorguard-Ticket", "1")
+		if request.Method == http.MethodGet {
+			assert.Equal(t, "/v1/requests/"+requestID, request.URL.Path)
+			_, _ = io.WriteString(writer, `{"state":"completed"}`)
+			return
+		}
+		writer.Header().Set("X-Request-Id", requestID)
+		writer.Header().Set("X-Should-Retry", "true")
+		writer.WriteHeader(http.StatusServiceUnavailable)
+		_, _ = io.WriteString(writer, formatError("guard_unavailable"))
+	}))
+	group := scenario.Group{RateRPS: 20, Retries: 2, Shares: scenario.Shares{Keyless: 1, Duplicate: 1, Replay: 1}}
+	requests := runLoad(t, group, time.Minute, gatewayURL)
+
+	assert.Len(t, requests, 3*20)
+	for _, attempts := range requests {
+		require.Len(t, attempts, 2)
+		assert.True(t, attempts[0].Has(history.FlagKeyless))
+		assert.Equal(t, history.KindLookup, attempts[1].Kind)
 	}
 }
 

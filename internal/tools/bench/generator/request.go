@@ -47,7 +47,9 @@ func (g *generator) encodeRequest(e *exchange) []byte {
 		g.output = append(b, "\r\n\r\n"...)
 		return g.output
 	}
-	b = appendUUID(append(b, "\r\nIdempotency-Key: "...), call.id)
+	if !call.Has(workload.Keyless) {
+		b = appendUUID(append(b, "\r\nIdempotency-Key: "...), call.id)
+	}
 	if call.Has(workload.Async | workload.Cancel) {
 		b = append(b, "\r\nPrefer: respond-async"...)
 	}

@@ -40,6 +40,8 @@ type response struct {
 	window       uint32
 	retryAfterMs int64
 	body         []byte
+	// requestID is the X-Request-Id header. Only a keyless request needs it parsed.
+	requestID []byte
 
 	state                      parserState
 	chunked, closing, isEvents bool
@@ -54,7 +56,7 @@ func (r *response) reset() {
 	if cap(r.body) > maxHeadBytes {
 		r.body = nil
 	}
-	*r = response{body: r.body[:0], unparsed: r.unparsed[:0]}
+	*r = response{body: r.body[:0], requestID: r.requestID[:0], unparsed: r.unparsed[:0]}
 }
 
 // feed consumes received bytes. Bytes after the end of the response are an error, since requests are not pipelined.
@@ -177,6 +179,8 @@ func (r *response) parseHeader(lowercaseName []byte, value string) (err error) {
 		r.closing = value == "close"
 	case "content-type":
 		r.isEvents = strings.HasPrefix(value, "text/event-stream")
+	case "x-request-id":
+		r.requestID = append(r.requestID[:0], value...)
 	case "floorguard-ticket":
 		r.decision, r.flags = history.HashID(value), r.flags|history.FlagTicket
 	case "floorguard-refusal":

@@ -159,6 +159,8 @@ type Shares struct {
 	Replay     float64 `yaml:"replay"`
 	Conflict   float64 `yaml:"conflict"`
 	Probe      float64 `yaml:"probe"`
+	// Keyless requests have no Idempotency-Key, and so none of Duplicate, Replay, Conflict and Probe.
+	Keyless float64 `yaml:"keyless"`
 }
 
 // Phase is a span of constant rates.

@@ -163,6 +163,7 @@ func (g *Group) validate(v validator) {
 	requireRange(shares, "replay", s.Replay, 0, one-s.Lookup)
 	requireRange(shares, "conflict", s.Conflict, 0, one-s.Lookup-s.Replay)
 	requireRange(shares, "probe", s.Probe, 0, 1)
+	requireRange(shares, "keyless", s.Keyless, 0, 1)
 }
 
 func (d Distribution) validate(v validator) {

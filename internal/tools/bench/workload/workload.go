@@ -34,6 +34,8 @@ const (
 	Conflict
 	// CrossTenant makes the request claim a class, and makes another tenant use its ID.
 	CrossTenant
+	// Keyless sends no Idempotency-Key.
+	Keyless
 )
 
 // Request is one logical request.
@@ -151,13 +153,17 @@ func (s *Schedule) Next() (Request, bool) {
 	group := stream.tenant.Group
 	rank, _ := slices.BinarySearch(stream.cumulativeWeights[:len(stream.cumulativeWeights)-1], s.random.Float64())
 	request := Request{
-		Key:    history.Key{Request: s.nextNumber, Tenant: stream.index},
+		Key:    history.Key{Request: s.TakeNumber(), Tenant: stream.index},
 		Offset: stream.next, Group: group,
 		Gateway: uint16((stream.firstGateway + rank) % s.gatewayCount),
 		Behavior: s.drawOneOf(Stream, group.Shares.Stream, group.Shares.Async, group.Shares.Cancel) |
 			s.drawOneOf(Duplicate, group.Shares.Duplicate, group.Shares.Disconnect) |
 			s.drawOneOf(Lookup, group.Shares.Lookup, group.Shares.Replay, group.Shares.Conflict) |
 			s.drawOneOf(CrossTenant, group.Shares.Probe),
+	}
+	// A group without keyless requests draws nothing here, which keeps the schedule of its seed.
+	if group.Shares.Keyless > 0 && s.random.Float64() < group.Shares.Keyless {
+		request.Behavior = request.Behavior&^(Duplicate|Replay|Conflict|CrossTenant) | Keyless
 	}
 	if group.Trace != nil {
 		row := stream.getTraceRow()
@@ -166,13 +172,19 @@ func (s *Schedule) Next() (Request, bool) {
 	} else {
 		request.PromptTokens, request.OutputTokens = s.drawTokens(group.PromptTokens), s.drawTokens(group.OutputTokens)
 	}
-	s.nextNumber += uint64(s.generatorCount)
 	if stream.skipArrivals(stream.stride) {
 		heap.Fix(&s.streams, 0)
 	} else {
 		heap.Pop(&s.streams)
 	}
 	return request, true
+}
+
+// TakeNumber returns a request number that no other request of the run has.
+func (s *Schedule) TakeNumber() uint64 {
+	number := s.nextNumber
+	s.nextNumber += uint64(s.generatorCount)
+	return number
 }
 
 // drawOneOf picks at most one of the consecutive behaviours from first on, each with its share.

@@ -145,6 +145,8 @@ const (
 	FlagStream
 	// FlagTimestampedID marks a UUIDv7 request ID, created at the first attempt's scheduled time.
 	FlagTimestampedID
+	// FlagKeyless marks a request without Idempotency-Key, whose ID the gateway generates.
+	FlagKeyless
 )
 
 // Attempt is one HTTP exchange, as the client saw it.

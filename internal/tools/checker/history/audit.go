@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -30,8 +31,12 @@ const NoNode = 0xffff
 type AuditEvent struct {
 	Key
 	// Decision is the HashID of the record's `id`.
-	Decision                       uint64
-	Time                           int64
+	Decision uint64
+	Time     int64
+	// GeneratedID is the HashID of a request ID that a gateway generated, or 0. Such an event has no request number
+	// until the checker joins it. Only it has an Arrival: its `arrival_time`, or else its time.
+	GeneratedID                    uint64
+	Arrival                        int64
 	Window                         uint32
 	PromptTokens, CompletionTokens uint32
 	// Node indexes Run.Workers.
@@ -74,13 +79,15 @@ func NewAuditParser(run *Run) *AuditParser {
 func (p *AuditParser) Parse(line string) (AuditEvent, Capacity, error) {
 	event := AuditEvent{Node: NoNode}
 	var capacity Capacity
-	var recordType, timestamp, tenant, model, requestID string
+	var recordType, timestamp, arrival, tenant, model, requestID string
 	visitFields(line, func(name, value string) {
 		switch name {
 		case "type":
 			recordType = value
 		case "time":
 			timestamp = value
+		case "arrival_time":
+			arrival = value
 		case "tenant":
 			tenant = value
 		case "model":
@@ -128,6 +135,12 @@ func (p *AuditParser) Parse(line string) (AuditEvent, Capacity, error) {
 	var ownRequest, ownTenant bool
 	event.Request, ownRequest = p.run.ID.ParseRequestID(requestID)
 	event.Tenant, ownTenant = p.tenants[tenant]
+	if !ownRequest && ownTenant && p.run.Tenants[event.Tenant].SendsKeyless && requestID != "" {
+		event.Request, event.GeneratedID, ownRequest = 0, HashID(requestID), true
+		if arrivalTime, err := time.Parse(time.RFC3339Nano, cmp.Or(arrival, timestamp)); err == nil {
+			event.Arrival = arrivalTime.UnixMicro()
+		}
+	}
 	switch {
 	case recordType == "capacity" && model == p.run.Model:
 		event.Type = AuditCapacity

@@ -16,6 +16,8 @@ type Execution struct {
 	Key
 	// End is 0 if the log has no end record.
 	Start, End int64
+	// Ticket is the HashID of the ticket.
+	Ticket uint64
 	// FirstToken is the time from Start to the first token. HealthyService is what the whole
 	// request needs on a healthy worker.
 	FirstToken, HealthyService     uint32
@@ -61,6 +63,7 @@ func ReadExecutions(source io.Reader, run RunID, visit func(*HostedExecution)) (
 				visit(execution)
 			}
 			execution = &HostedExecution{Worker: record.worker, Slots: record.slots, Execution: Execution{Start: record.time}}
+			execution.Ticket = HashID(record.ticket)
 			var own bool
 			execution.Key, own = run.ParseUser(record.user)
 			execution.IsOfAnotherRun = !own
@@ -102,10 +105,10 @@ func ClampDuration(microseconds int64) uint32 {
 }
 
 type executionRecord struct {
-	event, worker, execution, user, state string
-	time, firstToken, healthyService      int64
-	promptTokens, completionTokens        uint32
-	slots                                 int
+	event, worker, execution, user, ticket, state string
+	time, firstToken, healthyService              int64
+	promptTokens, completionTokens                uint32
+	slots                                         int
 }
 
 func parseExecutionRecord(line []byte) (record executionRecord) {
@@ -119,6 +122,8 @@ func parseExecutionRecord(line []byte) (record executionRecord) {
 			record.execution = value
 		case "user":
 			record.user = value
+		case "ticket":
+			record.ticket = value
 		case "state":
 			record.state = value
 		case "slots":

@@ -67,6 +67,8 @@ type Tenant struct {
 	Burst int `json:"burst,omitempty"`
 	// Shard is the contract's index in Run.ShardVoters.
 	Shard int `json:"shard,omitempty"`
+	// SendsKeyless says that some of the tenant's requests have no Idempotency-Key.
+	SendsKeyless bool `json:"sends_keyless,omitempty"`
 }
 
 // WorkerNode is one worker process. CapacityRPS and Slots are sums over the workers that it hosts.
