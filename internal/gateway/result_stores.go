@@ -53,7 +53,7 @@ func (g *gateway) getStore(url string) *resultstore.Store {
 	})
 }
 
-// ReadResultStore implements lifecycle.Output. A shutdown does not wait for the read, which a hung mount can block.
+// ReadResultStore implements lifecycle.Output. A shutdown does not wait for the read.
 func (g *gateway) ReadResultStore(read lifecycle.StoreRead) {
 	go func() {
 		output, err := g.readStores(&read)

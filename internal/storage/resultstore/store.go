@@ -20,6 +20,7 @@ import (
 	"gocloud.dev/blob/fileblob"
 	_ "gocloud.dev/blob/s3blob" // registers the scheme s3
 	"gocloud.dev/gcerrors"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/floorguard/floorguard/internal/base/atomicfile"
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -54,7 +55,9 @@ type Store struct {
 	// prefix begins the key of each object.
 	owner, prefix  string
 	lastSyncedLeaf atomic.Value // a string
-	isPrepared     atomic.Bool
+	preparedAt     atomic.Pointer[time.Time]
+	// directoryOperations counts those of runWithinDeadline.
+	directoryOperations *semaphore.Weighted
 
 	mutex  sync.Mutex // protects bucket
 	bucket *blob.Bucket
@@ -73,7 +76,8 @@ func New(rawURL, owner string) *Store {
 		// The SDK would log every response without a checksum of its own, and the blocks have theirs.
 		location.RawQuery = strings.TrimPrefix(location.RawQuery+"&response_checksum_validation=when_required", "&")
 	}
-	return &Store{location: location, owner: owner, prefix: prefix}
+	return &Store{location: location, owner: owner, prefix: prefix,
+		directoryOperations: semaphore.NewWeighted(maxDirectoryOperations)}
 }
 
 // FormatDirectoryURL returns the URL of the directory at absolutePath.
@@ -104,13 +108,16 @@ func (s *Store) openBucket(ctx context.Context) (*blob.Bucket, error) {
 	return s.bucket, err
 }
 
-// Prepare writes the marker, without which Read never returns ErrAbsent for a missing object. It does so only once.
+// Prepare writes the marker, without which Read never returns ErrAbsent for a missing object. It does so again after
+// MaxSweepInterval, because a bucket's lifecycle rule removes old objects.
 func (s *Store) Prepare(ctx context.Context) error {
-	if s.isPrepared.Load() {
+	if preparedAt := s.preparedAt.Load(); preparedAt != nil && time.Since(*preparedAt) < MaxSweepInterval {
 		return nil
 	}
 	err := s.writeObject(ctx, s.prefix+markerKey, func(io.Writer) error { return nil })
-	s.isPrepared.Store(err == nil)
+	if err == nil {
+		s.preparedAt.Store(new(time.Now()))
+	}
 	return err
 }
 
@@ -128,6 +135,10 @@ func (s *Store) Write(ctx context.Context, name Name, output Output) error {
 func (s *Store) getChecksumKey(name Name) string { return s.owner + "/" + name.String() }
 
 func (s *Store) writeObject(ctx context.Context, key string, write func(io.Writer) error) error {
+	return runActionWithinDeadline(ctx, s, func() error { return s.writeAndSync(ctx, key, write) })
+}
+
+func (s *Store) writeAndSync(ctx context.Context, key string, write func(io.Writer) error) error {
 	bucket, err := s.openBucket(ctx)
 	if err != nil {
 		return err
@@ -170,6 +181,10 @@ func (s *Store) syncDirectories(leaf string) error {
 // Read returns up to blockCount blocks from firstIndex, which must be within the result.
 // An error that is not ErrAbsent says nothing about the result.
 func (s *Store) Read(ctx context.Context, name Name, firstIndex uint64, blockCount int) (Output, error) {
+	return runWithinDeadline(ctx, s, func() (Output, error) { return s.readBlocks(ctx, name, firstIndex, blockCount) })
+}
+
+func (s *Store) readBlocks(ctx context.Context, name Name, firstIndex uint64, blockCount int) (Output, error) {
 	bucket, err := s.openBucket(ctx)
 	if err != nil {
 		return Output{}, err
@@ -203,7 +218,7 @@ func (s *Store) Read(ctx context.Context, name Name, firstIndex uint64, blockCou
 
 // Remove tolerates a missing result.
 func (s *Store) Remove(ctx context.Context, name Name) error {
-	return s.removeObject(ctx, name.String())
+	return runActionWithinDeadline(ctx, s, func() error { return s.removeObject(ctx, name.String()) })
 }
 
 func (s *Store) removeObject(ctx context.Context, key string) error {
@@ -229,6 +244,10 @@ func (s *Store) VisitNames(ctx context.Context, visit func(Name)) error {
 
 // RemoveExpired removes the results, and the files of interrupted writes, whose windows precede oldest.
 func (s *Store) RemoveExpired(ctx context.Context, oldest protocol.Window) error {
+	return runActionWithinDeadline(ctx, s, func() error { return s.removeExpiredObjects(ctx, oldest) })
+}
+
+func (s *Store) removeExpiredObjects(ctx context.Context, oldest protocol.Window) error {
 	err := s.visitKeys(ctx, func(key string) (bool, error) {
 		name, _, err := parseName(key)
 		if err != nil || name.Window >= oldest {

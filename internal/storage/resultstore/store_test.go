@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -97,6 +99,18 @@ func TestMissingDirectoryIsUnavailable(t *testing.T) {
 	requireUnavailable(t, url)
 	store := New(url, "cluster")
 	require.Error(t, store.Write(t.Context(), testName, newOutput(1)))
+}
+
+// A bucket's lifecycle rule, or a cleanup by age, removes the marker with the old results.
+func TestRemovedMarkerIsWrittenAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := newPreparedStore(t, FormatDirectoryURL(t.TempDir()), "cluster")
+		require.NoError(t, os.Remove(store.GetPath(markerKey)))
+		time.Sleep(MaxSweepInterval)
+		require.NoError(t, store.Prepare(t.Context()))
+		_, err := store.Read(t.Context(), testName, 0, 1)
+		require.ErrorIs(t, err, ErrAbsent)
+	})
 }
 
 func TestDamagedOrMisplacedObjectIsDetected(t *testing.T) {
