@@ -61,7 +61,9 @@ func (w *WorkerClient) HandleAckRequest(now time.Duration, link *Link, request *
 
 // acknowledgeContent tells the worker that the request's running stream is billable, and how much of it.
 func (r *Request) acknowledgeContent() {
-	r.call.link.acks.add(r.newContentAck(true), 0)
+	if r.call.link != nil {
+		r.call.link.acks.add(r.newContentAck(true), 0)
+	}
 }
 
 func (r *Request) newContentAck(isDelivered bool) protocol.Ack {

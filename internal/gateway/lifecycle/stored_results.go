@@ -144,7 +144,9 @@ func (w *WorkerClient) deliverBlocks(request *Request, offset uint64, output res
 				data = block[:min(len(block), maxBytes)]
 			}
 			end := offset + uint64(len(data))
-			w.deliverChunk(request, &protocol.Chunk{Offset: offset, RemainingBytes: output.Length - end, Data: data})
+			// The store does not record where a stream's generated content begins.
+			w.deliverChunk(request, &protocol.Chunk{Offset: offset, RemainingBytes: output.Length - end, Data: data,
+				HasContent: request.isStreamed()})
 			offset, block = end, block[len(data):]
 		}
 	}

@@ -97,3 +97,23 @@ func TestLargeStoredResultFollowsItsClientAndSurvivesAnError(t *testing.T) {
 	require.True(t, request.HasOutput)
 	require.Equal(t, string(stored), string(h.stream))
 }
+
+func TestClientThatLeavesDuringAStoredStreamEarnsNoCredit(t *testing.T) {
+	for _, isKeyless := range []bool{false, true} {
+		h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
+		worker := *h.state.GetWorker(1)
+		worker.Liveness = catalog.Lost
+		h.publish(
+			catalog.Change{ResultStores: []catalog.ResultStore{{URL: "s3://results"}}, Workers: []catalog.Worker{worker}},
+		)
+		request.Attempt.Stream, request.Attempt.GeneratedID = true, isKeyless
+		h.update(h.submit(request), unsettledOnWorker1)
+		h.answerStoreRead(t, newOutput(40*blockBytes), nil)
+		require.NotEmpty(t, h.stream)
+		h.Abandon(h.time, request)
+		h.runFor(protocol.SessionHeartbeatInterval)
+		items := h.takeItems()
+		require.Empty(t, items.Undelivered)
+		require.Equal(t, onlyTicket, items.Delivered)
+	}
+}

@@ -222,6 +222,9 @@ func (h *Host) RestoreResult(now protocol.Time, saved StoredResult) {
 	result := saved.toCachedResult(0)
 	restored := s.addCopy(key, &result)
 	restored.isRestored, restored.location = true, saved.Location
+	if restored.Stream { // The store does not record where its generated content begins.
+		restored.contentEnd = 1
+	}
 	s.retain(restored)
 	s.queueWrite(restored)
 	s.startRetention(now, restored, h.limits.ResultRetention)

@@ -267,3 +267,12 @@ func TestOverdueResultStaysUntilItsRoomIsNeededOrItsRequestIDExpires(t *testing.
 	addResult(5)
 	require.ElementsMatch(t, []int{3, 4, 5}, listTickets(), "no result goes within its retention")
 }
+
+// A gateway settles the ticket of a client that leaves only if a Chunk had content.
+func TestRestoredStreamHasContent(t *testing.T) {
+	f, saved := newStoringFixture(), newStoredResult("event", 100)
+	saved.Output.IsStream = true
+	f.host.RestoreResult(f.now, saved)
+	require.Equal(t, "event", f.readTicket(1, 100))
+	require.True(t, f.LastChunk.HasContent)
+}
