@@ -48,6 +48,7 @@ func (b *Bench) runPart(ctx context.Context, part int, processes injector.Proces
 	defer client.Close()
 	monitor := newMonitor(run, b.Cluster, client)
 	progress := &progressPrinter{bench: b, run: run, monitor: monitor, seconds: make(map[int]*secondProgress)}
+	progress.tokenGaps = make([]history.TokenGaps, len(run.Phases))
 	if count := plan.Scenario.Client.Generators; part*count < run.Generators {
 		progress.generatorCount = count
 	}
@@ -78,6 +79,7 @@ func (b *Bench) runPart(ctx context.Context, part int, processes injector.Proces
 	if b.GeneratorNice != 0 {
 		observations.Tuning = append(observations.Tuning, fmt.Sprintf("generators at nice %d", b.GeneratorNice))
 	}
+	observations.TokenGaps = progress.tokenGaps
 	observations.Metrics = monitor.metrics
 	observations.PeakClusterCores = monitor.getPeakClusterCores()
 	if b.ownCluster != nil {
@@ -130,6 +132,7 @@ func (b *Bench) runGeneratorProcess(ctx context.Context, index int, report func(
 	}
 	for decoder, progress := json.NewDecoder(output), (generator.Progress{}); decoder.Decode(&progress) == nil; {
 		report(progress)
+		progress.TokenGaps = nil // Decode would add to the map.
 	}
 	if err := command.Wait(); err != nil {
 		return cmp.Or(
@@ -178,6 +181,8 @@ type progressPrinter struct {
 
 	mutex   sync.Mutex
 	seconds map[int]*secondProgress
+	// tokenGaps is indexed by phase.
+	tokenGaps []history.TokenGaps
 }
 
 func (p *progressPrinter) add(progress generator.Progress) {
@@ -204,6 +209,7 @@ func (p *progressPrinter) add(progress generator.Progress) {
 		return
 	}
 	phase := p.run.FindPhase(start)
+	p.tokenGaps[phase].Add(progress.TokenGaps)
 	p.monitor.addCPU(phase, "generator", progress.CPUSeconds)
 	if total.reportCount == p.generatorCount {
 		p.bench.printProgress(

@@ -36,6 +36,10 @@ const (
 	countCrossTenantAttempts
 	// countLostOnFailingGateway counts the attempts of contracts that P1 leaves out.
 	countLostOnFailingGateway
+	countPromptTokens
+	countCachedTokens
+	// countStreamMicroseconds sums the time from each stream's first token to its last.
+	countStreamMicroseconds
 	counterCount
 )
 
@@ -43,7 +47,8 @@ type phaseAggregate struct {
 	counts     [counterCount]int64
 	violations [ruleCount]int64
 	// latencies holds the client's latency of every completed request; lags holds every send lag.
-	latencies, lags []uint32
+	latencies, lags                   []uint32
+	assuredStreams, bestEffortStreams streamAggregate
 }
 
 // hasLagged reports whether over 1% of the phase's requests were sent too late.
@@ -157,6 +162,8 @@ func (t *aggregate) merge(part *aggregate) {
 		addCounts(target.violations[:], source.violations[:])
 		target.latencies = append(target.latencies, source.latencies...)
 		target.lags = append(target.lags, source.lags...)
+		target.assuredStreams.merge(&source.assuredStreams)
+		target.bestEffortStreams.merge(&source.bestEffortStreams)
 	}
 	for index := range part.tenants {
 		target, source := &t.tenants[index], &part.tenants[index]

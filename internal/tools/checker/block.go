@@ -176,6 +176,10 @@ var attemptKind = recordKind[history.Attempt]{
 		codeColumn(c, records, asVarint, func(a *history.Attempt) *history.State { return &a.State })
 		codeColumn(c, records, asVarint, func(a *history.Attempt) *history.Code { return &a.Code })
 		codeColumn(c, records, asVarint, func(a *history.Attempt) *history.Failure { return &a.Failure })
+		if c.hasMoreColumns() {
+			codeColumn(c, records, asVarint, func(a *history.Attempt) *uint32 { return &a.LastToken })
+			codeColumn(c, records, asVarint, func(a *history.Attempt) *uint32 { return &a.CachedTokens })
+		}
 	},
 }
 

@@ -86,6 +86,7 @@ func readRunData(directory string) (*runData, error) {
 	for range run.Phases {
 		all.CPUSeconds = append(all.CPUSeconds, make(map[string]float64))
 	}
+	all.TokenGaps = make([]history.TokenGaps, len(run.Phases))
 	accepted := make(map[string]bool)
 	for part := range run.Parts {
 		var observations history.Observations
@@ -103,6 +104,9 @@ func readRunData(directory string) (*runData, error) {
 		all.Skipped = append(all.Skipped, observations.Skipped...)
 		for _, fault := range observations.Accepted {
 			accepted[fault] = true
+		}
+		for phase, gaps := range observations.TokenGaps[:min(len(run.Phases), len(observations.TokenGaps))] {
+			all.TokenGaps[phase].Add(gaps)
 		}
 		for phase, byRole := range observations.CPUSeconds[:min(len(run.Phases), len(observations.CPUSeconds))] {
 			for role, seconds := range byRole {

@@ -114,6 +114,10 @@ type PhaseResult struct {
 	LongestStallMs      float64     `json:"longest_stall_ms"`
 	PopulationLatencyMs Percentiles `json:"population_latency_ms"`
 	SendLagMs           Percentiles `json:"send_lag_ms"`
+	// Streams is nil if no stream delivered a token.
+	Streams *StreamFigures `json:"streams,omitempty"`
+	// CachedPromptShare is the share of completed requests' prompt tokens that their responses report as cached.
+	CachedPromptShare float64 `json:"cached_prompt_share"`
 	// WorstGateway has the most late requests or, among equals, the highest 99th percentile of added latency.
 	WorstGateway GatewayResult `json:"worst_gateway"`
 	// Roles has the nodes' own figures, by role.
@@ -206,6 +210,8 @@ func (t *aggregate) fillPhase(index int, row *PhaseResult) {
 	slotTime := float64(max(int64(t.timeline.slots*row.Seconds)*history.Second, 1))
 	row.UsefulWork = float64(phase.counts[countUsefulMicroseconds]) / slotTime
 	row.WastedWork = float64(phase.counts[countWastedMicroseconds]) / slotTime
+	row.Streams = t.getStreamFigures(index)
+	row.CachedPromptShare = float64(phase.counts[countCachedTokens]) / float64(max(phase.counts[countPromptTokens], 1))
 	first := 0
 	for _, earlier := range t.run.Phases[:index] {
 		first += earlier.Seconds

@@ -109,6 +109,7 @@ func (t *aggregate) checkRecords(partition records) {
 		t.countAttempts(r)
 		t.countWindows(r)
 		t.countWork(r)
+		t.sampleStreams(r)
 		t.sampleDeadlines(r)
 		r, previous = previous, r
 	}
@@ -239,6 +240,8 @@ func (t *aggregate) countAttempts(r *request) {
 	}
 	if completion != nil {
 		phase.counts[countCompleted]++
+		phase.counts[countPromptTokens] += int64(completion.PromptTokens)
+		phase.counts[countCachedTokens] += int64(completion.CachedTokens)
 		t.tenants[r.key.Tenant].completed++
 		phase.latencies = append(phase.latencies, history.ClampDuration(completion.GetEndTime()-r.start))
 	}
@@ -259,11 +262,16 @@ func (t *aggregate) countWork(r *request) {
 		if end == 0 {
 			end = t.timeline.workers[execution.Node].findCrash(execution.Start)
 		}
-		phaseStart := t.run.Start
-		for index, phase := range t.run.Phases {
-			phaseEnd := phaseStart + int64(phase.Seconds)*history.Second
-			t.phases[index].counts[counter] += max(0, min(end, phaseEnd)-max(execution.Start, phaseStart))
-			phaseStart = phaseEnd
-		}
+		t.countInterval(counter, execution.Start, end)
+	}
+}
+
+// countInterval adds to each phase's counter its overlap with the time from start to end.
+func (t *aggregate) countInterval(counter counter, start, end int64) {
+	phaseStart := t.run.Start
+	for index, phase := range t.run.Phases {
+		phaseEnd := phaseStart + int64(phase.Seconds)*history.Second
+		t.phases[index].counts[counter] += max(0, min(end, phaseEnd)-max(start, phaseStart))
+		phaseStart = phaseEnd
 	}
 }

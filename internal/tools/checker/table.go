@@ -15,7 +15,7 @@ import (
 // WriteText writes the report for a terminal: a column for each phase, then each promise's verdict.
 func (r *Report) WriteText(output io.Writer) error {
 	var text bytes.Buffer
-	for _, rows := range [][][]string{r.getPhaseRows(), r.getHopRows(), r.getGatewayRows()} {
+	for _, rows := range [][][]string{r.getPhaseRows(), r.getStreamRows(), r.getHopRows(), r.getGatewayRows()} {
 		if err := writeTable(&text, rows); err != nil {
 			return err
 		}
@@ -138,6 +138,9 @@ func (r *Report) getPhaseRows() (rows [][]string) {
 	addRow("  steal mean/peak", func(p *PhaseResult) any { return p.WorstGateway.Steal.format() })
 	for _, role := range []string{"gateway", "guard", "worker"} {
 		addRow("Steal mean/peak, "+role, func(p *PhaseResult) any { return p.Roles[role].Steal.format() })
+	}
+	if slices.ContainsFunc(r.Phases, func(p PhaseResult) bool { return p.CachedPromptShare > 0 }) {
+		addRow("Cached prompt tokens", func(p *PhaseResult) any { return fmt.Sprintf("%.1f%%", 100*p.CachedPromptShare) })
 	}
 	addRow("Population ms", func(p *PhaseResult) any { return p.PopulationLatencyMs.format() })
 	addRow("Send lag ms", func(p *PhaseResult) any { return p.SendLagMs.format() })

@@ -9,6 +9,8 @@ import (
 	"github.com/floorguard/floorguard/internal/tools/checker/history"
 )
 
+var frameEnd = []byte("\n\n")
+
 // interpretResponse copies what a complete or partial response says into the attempt.
 func interpretResponse(r *response, attempt *history.Attempt) {
 	attempt.Status = r.status
@@ -46,6 +48,7 @@ func interpretObject(object gjson.Result, attempt *history.Attempt) (isStatusObj
 			if value.IsObject() {
 				attempt.PromptTokens = uint32(value.Get("prompt_tokens").Uint())
 				attempt.CompletionTokens = uint32(value.Get("completion_tokens").Uint())
+				attempt.CachedTokens = uint32(value.Get("prompt_tokens_details.cached_tokens").Uint())
 			}
 		case "error":
 			if value.IsObject() {
@@ -74,7 +77,7 @@ func interpretObject(object gjson.Result, attempt *history.Attempt) (isStatusObj
 // cutLastFrame returns the data of the last complete data frame of an event stream, and what precedes that frame.
 func cutLastFrame(events []byte) (before []byte, data string) {
 	for {
-		end := bytes.LastIndex(events, []byte("\n\n"))
+		end := bytes.LastIndex(events, frameEnd)
 		if end < 0 {
 			return nil, ""
 		}
@@ -99,6 +102,30 @@ func interpretStream(events []byte, attempt *history.Attempt) {
 	} else if attempt.Code != history.CodeNone && !attempt.Code.IsInconclusive() {
 		attempt.State = history.StateFailed
 	}
+}
+
+// maxRetainedBytes is the size of an event stream's body beyond which consumeFrames shortens it.
+const maxRetainedBytes = 1 << 10
+
+// consumeFrames reports whether the body's new whole frames have a token. It drops frames that precede the last two
+// data frames, which are all that interpretStream reads.
+func (r *response) consumeFrames() (hasToken bool) {
+	end := r.scannedBytes
+	for {
+		length := bytes.Index(r.body[end:], frameEnd)
+		if length < 0 {
+			break
+		}
+		end += length + len(frameEnd)
+	}
+	hasToken = containsToken(r.body[r.scannedBytes:end])
+	if end > r.scannedBytes && end > maxRetainedBytes {
+		dropped, _ := cutLastFrame(r.body[:end])
+		dropped, _ = cutLastFrame(dropped)
+		r.body, end = r.body[:copy(r.body, r.body[len(dropped):])], end-len(dropped)
+	}
+	r.scannedBytes = end
+	return hasToken
 }
 
 // containsToken reports whether an event stream has delivered generated text.

@@ -194,7 +194,7 @@ func (g *generator) readResponse(c *connection) {
 		g.closeConnection(c, history.FailureMalformed)
 		return
 	}
-	g.recordFirstToken(c.exchange, c.response)
+	g.recordTokens(c.exchange, c.response)
 	switch {
 	case c.response.state != stateDone:
 	case c.response.closing || len(c.unsent) > 0:
@@ -210,10 +210,19 @@ func (g *generator) releaseConnection(c *connection) {
 	c.pool.idle = append(c.pool.idle, c)
 }
 
-func (g *generator) recordFirstToken(e *exchange, r *response) {
-	if attempt := &e.attempt; r.isEvents && attempt.FirstToken == 0 && containsToken(r.body) {
-		attempt.FirstToken = max(history.ClampDuration(g.getTime()-attempt.Scheduled), 1)
+// recordTokens times a stream's new frames. Tokens that one iteration of the loop reads are one delivery.
+func (g *generator) recordTokens(e *exchange, r *response) {
+	attempt := &e.attempt
+	if !r.isEvents || !r.consumeFrames() || r.lastTokenTick == g.tickTime {
+		return
 	}
+	elapsed := max(history.ClampDuration(g.getTime()-attempt.Scheduled), 1)
+	if attempt.FirstToken == 0 {
+		attempt.FirstToken = elapsed
+	} else {
+		g.progress.TokenGaps.Record(elapsed - attempt.LastToken)
+	}
+	attempt.LastToken, r.lastTokenTick = elapsed, g.tickTime
 }
 
 // endRequest ends the exchange of an HTTP/1.1 connection.

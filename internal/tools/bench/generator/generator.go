@@ -57,9 +57,10 @@ type Progress struct {
 	Refused int `json:"refused"`
 	Failed  int `json:"failed"`
 	// Open is the number of attempts that are in flight or scheduled at the end of the second.
-	Open               int     `json:"open"`
-	MaxLagMicroseconds uint32  `json:"max_lag_us"`
-	CPUSeconds         float64 `json:"cpu_seconds"`
+	Open               int               `json:"open"`
+	MaxLagMicroseconds uint32            `json:"max_lag_us"`
+	CPUSeconds         float64           `json:"cpu_seconds"`
+	TokenGaps          history.TokenGaps `json:"token_gaps,omitempty"`
 }
 
 func (p *Progress) count(attempt *history.Attempt) {

@@ -301,7 +301,7 @@ func (g *generator) handleData(s *session, current *stream, frame *http2.DataFra
 		return errMalformedResponse
 	}
 	current.response.body = append(current.response.body, frame.Data()...)
-	g.recordFirstToken(current.exchange, current.response)
+	g.recordTokens(current.exchange, current.response)
 	if frame.StreamEnded() {
 		g.completeStream(s, current)
 	}

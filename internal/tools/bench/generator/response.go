@@ -47,6 +47,10 @@ type response struct {
 	chunked, closing, isEvents bool
 	// remaining counts the bytes left in the body or the current chunk.
 	remaining int
+	// scannedBytes is the length of the whole frames of an event stream's body that consumeFrames has seen.
+	scannedBytes int
+	// lastTokenTick is the generator's tickTime at the last token.
+	lastTokenTick int64
 	// unparsed holds the start of an incomplete head or line.
 	unparsed []byte
 }

@@ -3,7 +3,9 @@ package generator
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -37,6 +39,9 @@ func parseInPieces(text string, size int, kind history.Kind) (history.Attempt, p
 	for piece := range slices.Chunk([]byte(text), size) {
 		if err := r.feed(piece); err != nil {
 			return history.Attempt{}, stateHead, err
+		}
+		if r.isEvents {
+			r.consumeFrames()
 		}
 	}
 	attempt := history.Attempt{Kind: kind}
@@ -85,6 +90,10 @@ var responseTests = map[string]struct {
 	},
 	"complete stream": {
 		text:  formatStream(tokenFrame, usageFrame, "data: [DONE]\n\n", ": comment\n\n"),
+		state: history.StateCompleted,
+	},
+	"long stream": {
+		text:  formatStream(strings.Repeat(tokenFrame, 100), usageFrame, ": comment\n\n", "data: [DONE]\n\n"),
 		state: history.StateCompleted,
 	},
 	"stream's failure": {
@@ -147,6 +156,17 @@ func TestOnlyGeneratedTextIsAToken(t *testing.T) {
 	roleFrame := `data: {"choices":[{"delta":{"role":"assistant","content":""}}]}` + "\n\n"
 	assert.False(t, containsToken([]byte(roleFrame)))
 	assert.True(t, containsToken([]byte(roleFrame+tokenFrame)))
+}
+
+func TestStreamIsTimedAndNotBuffered(t *testing.T) {
+	g, e, r := &generator{created: time.Now()}, new(exchange), &response{isEvents: true}
+	for index := range 10_000 {
+		g.tickTime = int64(1 + index/2)
+		r.body = append(r.body, tokenFrame...)
+		g.recordTokens(e, r)
+	}
+	assert.LessOrEqual(t, cap(r.body), 2*maxRetainedBytes)
+	assert.Equal(t, int64(5000-1), g.progress.TokenGaps.GetCount())
 }
 
 func FuzzResponse(f *testing.F) {

@@ -157,6 +157,10 @@ type Attempt struct {
 	Decision, Completion uint64
 	// Lag, FirstToken and Latency count from Scheduled to the send, a stream's first token (0 if none) and the end.
 	Lag, FirstToken, Latency uint32
+	// LastToken counts from Scheduled to the last token that a stream delivered.
+	LastToken uint32
+	// CachedTokens is the part of PromptTokens that the response reports as found in a prefix cache.
+	CachedTokens uint32
 	// Window is the Floorguard-Window header, or 0.
 	Window                         uint32
 	PromptTokens, CompletionTokens uint32

@@ -12,7 +12,13 @@ import (
 
 // AttemptBytes is the size of an encoded Attempt. A file holds a header (magic, version, run ID),
 // the attempts in order of completion, and an end marker with their count, all little-endian.
-const AttemptBytes = 68
+const AttemptBytes = 76
+
+// Version 1 of the file lacks the last two fields.
+const (
+	attemptsVersion      = 2
+	version1AttemptBytes = 68
+)
 
 const (
 	fileBufferBytes = 256 << 10
@@ -25,8 +31,8 @@ func GetAttemptsPath(directory string, generator int) string {
 	return filepath.Join(directory, fmt.Sprintf("attempts-%d.bin", generator))
 }
 
-func makeHeader(run RunID) []byte {
-	header := binary.LittleEndian.AppendUint32([]byte("FGBENCH\n"), FormatVersion)
+func makeHeader(version uint32, run RunID) []byte {
+	header := binary.LittleEndian.AppendUint32([]byte("FGBENCH\n"), version)
 	return binary.LittleEndian.AppendUint32(header, uint32(run))
 }
 
@@ -46,7 +52,7 @@ func CreateAttempts(path string, run RunID) (*AttemptWriter, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &AttemptWriter{file: file, buffer: makeHeader(run),
+	w := &AttemptWriter{file: file, buffer: makeHeader(attemptsVersion, run),
 		full: make(chan []byte, maxQueuedBuffers), empty: make(chan []byte, 1), result: make(chan error, 1)}
 	go w.writeBuffers()
 	return w, nil
@@ -78,7 +84,8 @@ func (w *AttemptWriter) Write(a *Attempt) {
 	for _, value := range [...]uint16{a.Tenant, a.Gateway, a.Status, uint16(a.Flags)} {
 		b = order.AppendUint16(b, value)
 	}
-	w.buffer = append(b, byte(a.Kind), byte(a.State), byte(a.Code), byte(a.Failure))
+	b = append(b, byte(a.Kind), byte(a.State), byte(a.Code), byte(a.Failure))
+	w.buffer = order.AppendUint32(order.AppendUint32(b, a.LastToken), a.CachedTokens)
 	w.count++
 	if len(w.buffer) >= fileBufferBytes {
 		w.flush()
@@ -113,22 +120,25 @@ func decodeAttempt(b *[AttemptBytes]byte) Attempt {
 		Window: order.Uint32(b[44:]), PromptTokens: order.Uint32(b[48:]), CompletionTokens: order.Uint32(b[52:]),
 		Gateway: order.Uint16(b[58:]), Status: order.Uint16(b[60:]), Flags: Flags(order.Uint16(b[62:])),
 		Kind: Kind(b[64]), State: State(b[65]), Code: Code(b[66]), Failure: Failure(b[67]),
+		LastToken: order.Uint32(b[68:]), CachedTokens: order.Uint32(b[72:]),
 	}
 }
 
 // ReadAttempts calls visit for each attempt of an attempts file.
 func ReadAttempts(source io.Reader, run *Run, visit func(Attempt)) error {
 	reader := bufio.NewReaderSize(source, fileBufferBytes)
-	expected := makeHeader(run.ID)
-	if header, err := reader.Peek(len(expected)); err != nil || string(header) != string(expected) {
-		return fmt.Errorf("header does not match format version %d and run ID %d", FormatVersion, run.ID)
+	expected, recordBytes := makeHeader(attemptsVersion, run.ID), AttemptBytes
+	if header, err := reader.Peek(len(expected)); string(header) == string(makeHeader(1, run.ID)) {
+		recordBytes = version1AttemptBytes
+	} else if err != nil || string(header) != string(expected) {
+		return fmt.Errorf("header does not match format version %d and run ID %d", attemptsVersion, run.ID)
 	}
 	if _, err := reader.Discard(len(expected)); err != nil {
 		return err
 	}
 	var record [AttemptBytes]byte
 	for count := uint64(0); ; count++ {
-		if _, err := io.ReadFull(reader, record[:]); err != nil {
+		if _, err := io.ReadFull(reader, record[:recordBytes]); err != nil {
 			return fmt.Errorf("no end marker after %d attempts, so the generator did not finish: %w", count, err)
 		}
 		attempt := decodeAttempt(&record)

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -50,6 +51,8 @@ func TestAttemptsSurviveTheirFile(t *testing.T) {
 		FirstToken:       6,
 		Latency:          7,
 		Window:           8,
+		LastToken:        11,
+		CachedTokens:     12,
 		PromptTokens:     9,
 		CompletionTokens: 10,
 		Gateway:          2,
@@ -74,6 +77,14 @@ func TestAttemptsSurviveTheirFile(t *testing.T) {
 	)
 	assert.Equal(t, []Attempt{expected}, actual)
 	assert.ErrorContains(t, ReadAttempts(bytes.NewReader(data), &Run{ID: 10}, nil), "run ID 10")
+
+	version1 := makeHeader(1, testRun.ID)
+	for record := range slices.Chunk(data[len(version1):], AttemptBytes) {
+		version1 = append(version1, record[:version1AttemptBytes]...)
+	}
+	require.NoError(t, ReadAttempts(bytes.NewReader(version1), testRun, func(attempt Attempt) { actual[0] = attempt }))
+	expected.LastToken, expected.CachedTokens = 0, 0
+	assert.Equal(t, []Attempt{expected}, actual)
 }
 
 const tornLog = `{"event":"start","worker":"w","slots":2,"execution":"a","user":"0000000900000000000000050001","time_us":10}
@@ -129,7 +140,7 @@ func TestAuditParserKeepsOnlyTheRunsRequests(t *testing.T) {
 func FuzzParsers(f *testing.F) {
 	f.Add([]byte(tornLog))
 	f.Add([]byte(`{"type":"capacity","time":"2027-01-08T00:00:00Z","model":"sim","live_capacity_rps":8}`))
-	f.Add(append(makeHeader(testRun.ID), make([]byte, AttemptBytes)...))
+	f.Add(append(makeHeader(attemptsVersion, testRun.ID), make([]byte, AttemptBytes)...))
 	parser := NewAuditParser(testRun)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_ = ReadAttempts(

@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-// FormatVersion is the version of every file that this package writes.
+// FormatVersion is the version of the run's description and of the report.
 const FormatVersion = 1
 
 // Second is one second, and so one window, in microseconds.
@@ -168,6 +168,8 @@ type Observations struct {
 	Shortfalls []ShortfallSample `json:"shortfalls"`
 	// CPUSeconds holds, for each phase, the CPU time by role.
 	CPUSeconds []map[string]float64 `json:"cpu_seconds"`
+	// TokenGaps holds, for each phase, the gaps that ended in it.
+	TokenGaps []TokenGaps `json:"token_gaps,omitempty"`
 	// Metrics holds the nodes' own figures for each phase. Only the first part has them.
 	Metrics []PhaseMetrics `json:"metrics,omitempty"`
 	// Tuning describes the pinning, nice values and extra arguments that this part applied.
