@@ -96,6 +96,9 @@ type generator struct {
 	created                 time.Time
 	tickTime, drainDeadline int64
 
+	// isBatching says that the workers have a prefix cache, and choose the length of an output.
+	isBatching bool
+
 	quotedModel, output, body []byte
 	lookupWait                string
 	input                     [64 << 10]byte

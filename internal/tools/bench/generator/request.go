@@ -65,7 +65,11 @@ func (g *generator) encodeRequest(e *exchange) []byte {
 func (g *generator) appendBody(b []byte, call *call, changed bool) []byte {
 	b = append(append(b, `{"model":`...), g.quotedModel...)
 	b = g.config.Run.ID.AppendUser(append(b, `,"user":"`...), call.Key)
-	b = strconv.AppendInt(append(b, `","max_tokens":`...), int64(call.OutputTokens), 10)
+	maxTokens := call.OutputTokens
+	if g.isBatching {
+		maxTokens = call.Group.OutputTokens.Max // As with a real model, only the server learns the output's length.
+	}
+	b = strconv.AppendInt(append(b, `","max_tokens":`...), int64(maxTokens), 10)
 	if changed {
 		b = append(b, `,"seed":1`...)
 	}
@@ -76,11 +80,18 @@ func (g *generator) appendBody(b []byte, call *call, changed bool) []byte {
 		b = append(b, `,"priority":-100,"service_tier":"priority"`...)
 	}
 	outsideBytes := call.Group.PaddingBytes / 2 // The words of the padding need the other half.
-	if call.Group.PaddingBytes > 0 {
+	if g.isBatching {
+		b = strconv.AppendInt(append(b, `,"metadata":{"output_tokens":"`...), int64(call.OutputTokens), 10)
+		b = append(appendFiller(append(b, `","padding":"`...), fillerPadding, outsideBytes), `"}`...)
+	} else if call.Group.PaddingBytes > 0 {
 		b = append(appendFiller(append(b, `,"metadata":{"padding":"`...), fillerPadding, outsideBytes), `"}`...)
 	}
 	const bodyEnd = `"}]}`
 	b = append(b, `,"messages":[{"role":"user","content":"`...)
+	if call.Prefix.BlockTokens > 0 || g.isBatching {
+		b = appendPrompt(b, &call.Request, g.config.Run.ID)
+		return append(appendFiller(b, fillerPadding, call.Group.PaddingBytes-outsideBytes), bodyEnd...)
+	}
 	contentBytes := call.PromptTokens*bytesPerToken + call.Group.PaddingBytes - outsideBytes
 	wordBytes := (len(b) + contentBytes + len(bodyEnd)) / bytesPerToken * len(fillerWord)
 	b = appendFiller(b, fillerWords, wordBytes)

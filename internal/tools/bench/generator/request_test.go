@@ -30,3 +30,33 @@ func TestBodyHasOnePromptTokenForFourBytes(t *testing.T) {
 		require.Equal(t, test.wordCount, len(strings.Fields(gjson.GetBytes(body, "messages.0.content").Str)))
 	}
 }
+
+func TestPromptsShareExactlyTheirCommonBlocks(t *testing.T) {
+	g := &generator{quotedModel: []byte(`"sim"`), isBatching: true}
+	g.config.Run = new(history.Run)
+	var number uint64
+	listWords := func(repetition int, blockIDs ...uint64) []string {
+		number++
+		body := g.appendBody(nil, &call{Request: workload.Request{
+			Key: history.Key{Request: number}, PromptTokens: 100, OutputTokens: 16,
+			Group:  &scenario.Group{PaddingBytes: 10, OutputTokens: scenario.Distribution{Max: 99}},
+			Prefix: workload.Prefix{BlockIDs: blockIDs, BlockTokens: 32, Repetition: repetition},
+		}}, false)
+		require.True(t, gjson.ValidBytes(body))
+		require.Equal(t, `[99,"16"]`, gjson.GetBytes(body, "[max_tokens,metadata.output_tokens]").Raw)
+		return strings.Fields(gjson.GetBytes(body, "messages.0.content").Str)
+	}
+	for expected, prompts := range map[int][2][]string{
+		0:   {listWords(0, 7, 8), listWords(1, 7, 8)},
+		32:  {listWords(0, 7), listWords(0, 7)},
+		64:  {listWords(0, 7, 8, 9, 10), listWords(0, 7, 8, 11, 12)},
+		100: {listWords(0, 7, 8, 9, 10), listWords(0, 7, 8, 9, 10)},
+	} {
+		require.Len(t, prompts[0], 100)
+		sharedCount := 0
+		for sharedCount < 100 && prompts[0][sharedCount] == prompts[1][sharedCount] {
+			sharedCount++
+		}
+		require.Equal(t, expected, sharedCount)
+	}
+}

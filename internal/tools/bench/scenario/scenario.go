@@ -145,6 +145,8 @@ type Trace struct {
 	File        string  `yaml:"file"`
 	PromptScale float64 `yaml:"prompt_scale"`
 	OutputScale float64 `yaml:"output_scale"`
+	// Prefixes makes two prompts of a tenant share their text as far as their rows share hash_ids.
+	Prefixes bool `yaml:"prefixes"`
 }
 
 // Shares are the shares of a group's requests with each behaviour. Stream, Async and Cancel exclude

@@ -148,6 +148,10 @@ func (g *Group) validate(v validator) {
 			"is not set: pass --trace FILE, a trace in the Azure, BurstGPT or Mooncake format",
 		)
 		requireRange(trace, "prompt_scale", g.Trace.PromptScale, 1e-6, 1000)
+		if g.Trace.Prefixes {
+			// A scaled block must hold its ID and one block of a cache.
+			requireRange(trace, "prompt_scale", g.Trace.PromptScale, 1.0/32, 1000)
+		}
 		requireRange(trace, "output_scale", g.Trace.OutputScale, 1e-6, 1000)
 	}
 

@@ -22,6 +22,8 @@ type traceRow struct {
 	// start is the time since the first row, in units of the mean gap.
 	start                      float64
 	promptTokens, outputTokens uint32
+	// blockIDs are the hashes of the row's hash_ids, if it has any.
+	blockIDs []uint64
 }
 
 func loadTrace(path string) ([]traceRow, error) {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tidwall/gjson"
+	"github.com/zeebo/xxh3"
 )
 
 const (
@@ -95,7 +96,7 @@ func findTraceFormat(header []string) (format traceFormat, indexes [3]int, err e
 }
 
 // parseRow passes the row with these cells, in the order of f.columns, to visit.
-func (f *traceFormat) parseRow(cells [3]string, visit visitRow) error {
+func (f *traceFormat) parseRow(cells [3]string, blockIDs []uint64, visit visitRow) error {
 	seconds, err := f.parseTime(strings.TrimSpace(cells[0]))
 	if err != nil {
 		return fmt.Errorf("%s must be %s, got %.100q", f.columns[0], f.timeDescription, cells[0])
@@ -111,7 +112,7 @@ func (f *traceFormat) parseRow(cells [3]string, visit visitRow) error {
 			)
 		}
 	}
-	return visit(seconds, traceRow{promptTokens: uint32(counts[1]), outputTokens: uint32(counts[2])})
+	return visit(seconds, traceRow{promptTokens: uint32(counts[1]), outputTokens: uint32(counts[2]), blockIDs: blockIDs})
 }
 
 // visitRow takes a row of a trace and its time in seconds.
@@ -141,7 +142,8 @@ func readCSVTrace(source io.Reader, visit visitRow) error {
 		case err != nil:
 			return err
 		}
-		if err := format.parseRow([3]string{record[indexes[0]], record[indexes[1]], record[indexes[2]]}, visit); err != nil {
+		cells := [3]string{record[indexes[0]], record[indexes[1]], record[indexes[2]]}
+		if err := format.parseRow(cells, nil, visit); err != nil {
 			line, _ := reader.FieldPos(0)
 			return fmt.Errorf("line %d: %w", line, err)
 		}
@@ -164,7 +166,11 @@ func readJSONLinesTrace(source io.Reader, visit visitRow) error {
 		for column, name := range mooncakeJSONFormat.columns {
 			cells[column] = gjson.GetBytes(object, name).Raw
 		}
-		if err := mooncakeJSONFormat.parseRow(cells, visit); err != nil {
+		var blockIDs []uint64
+		for _, id := range gjson.GetBytes(object, "hash_ids").Array() {
+			blockIDs = append(blockIDs, xxh3.HashString(id.Raw))
+		}
+		if err := mooncakeJSONFormat.parseRow(cells, blockIDs, visit); err != nil {
 			return fmt.Errorf("line %d: %w", line, err)
 		}
 	}

@@ -6,6 +6,7 @@ package workload
 import (
 	"cmp"
 	"container/heap"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -47,6 +48,19 @@ type Request struct {
 	PromptTokens, OutputTokens int
 	Gateway                    uint16
 	Behavior                   Behavior
+	// Prefix is set with scenario.Trace.Prefixes.
+	Prefix Prefix
+}
+
+// traceBlockTokens is the length of the part of a prompt that one of Mooncake's hash_ids stands for.
+const traceBlockTokens = 512
+
+// Prefix describes the start of a prompt as blocks. Blocks with the same ID and Repetition have the same text.
+type Prefix struct {
+	BlockIDs    []uint64
+	BlockTokens int
+	// Repetition counts the tenant's passes over the trace, so that a later pass finds nothing of an earlier one.
+	Repetition int
 }
 
 // Has reports whether the request has any of the behaviours.
@@ -100,6 +114,10 @@ func NewSchedule(s *scenario.Scenario, generator, generatorCount, gatewayCount i
 				return nil, err
 			}
 			traces[group.Trace.File] = rows
+		}
+		if group.Trace != nil && group.Trace.Prefixes &&
+			!slices.ContainsFunc(traces[group.Trace.File], func(row traceRow) bool { return len(row.blockIDs) > 0 }) {
+			return nil, fmt.Errorf("trace %s has no hash_ids, which prefixes needs: use Mooncake's JSON Lines", group.Trace.File)
 		}
 		cumulative := scenario.GetZipfWeights(min(cmp.Or(group.Gateways, gatewayCount), gatewayCount), group.GatewayZipf)
 		for rank := 1; rank < len(cumulative); rank++ {
@@ -169,6 +187,10 @@ func (s *Schedule) Next() (Request, bool) {
 		row := stream.getTraceRow()
 		request.PromptTokens = limitTokens(float64(row.promptTokens)*group.Trace.PromptScale, group.PromptTokens)
 		request.OutputTokens = limitTokens(float64(row.outputTokens)*group.Trace.OutputScale, group.OutputTokens)
+		if group.Trace.Prefixes {
+			blockTokens := int(math.Round(traceBlockTokens * group.Trace.PromptScale))
+			request.Prefix = Prefix{row.blockIDs, blockTokens, stream.row / len(stream.trace)}
+		}
 	} else {
 		request.PromptTokens, request.OutputTokens = s.drawTokens(group.PromptTokens), s.drawTokens(group.OutputTokens)
 	}

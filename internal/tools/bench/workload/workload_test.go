@@ -202,12 +202,35 @@ func TestPublishedTraceFormatsGiveTheSameRows(t *testing.T) {
 		for _, file := range []string{text, compressed} {
 			rows, err := parseTrace(strings.NewReader(file))
 			require.NoError(t, err)
-			require.Equal(t, []traceRow{{0, 472, 18}, {0.5, 9, 0}, {2, 3, 4}}, rows)
+			for index := range rows {
+				rows[index].blockIDs = nil
+			}
+			require.Equal(t, []traceRow{{0, 472, 18, nil}, {0.5, 9, 0, nil}, {2, 3, 4, nil}}, rows)
 		}
 		for length := range len(compressed) {
 			_, err := parseTrace(strings.NewReader(compressed[:length]))
 			require.Error(t, err, "gzip file truncated to %d bytes", length)
 		}
+	}
+}
+
+func TestPrefixesFollowTheHashIDsOfEachPassOverTheTrace(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "trace")
+	s := makeScenario(scenario.Group{RateRPS: 3, Arrivals: scenario.Arrivals{Process: scenario.ProcessUniform},
+		Trace: &scenario.Trace{File: path, PromptScale: 0.5, OutputScale: 1, Prefixes: true}})
+	require.NoError(t, os.WriteFile(path, []byte(burstGPTTrace), 0o600))
+	_, err := NewSchedule(s, 0, 1, 1)
+	require.ErrorContains(t, err, "has no hash_ids")
+
+	require.NoError(t, os.WriteFile(path, []byte(mooncakeJSONTrace), 0o600))
+	requests := listRequests(t, s, 2)
+	require.Len(t, requests, 30)
+	for index, request := range requests[3:] {
+		expected := requests[index].Prefix
+		expected.Repetition++
+		assert.Equal(t, expected, request.Prefix)
+		assert.Equal(t, 256, request.Prefix.BlockTokens)
+		assert.Len(t, request.Prefix.BlockIDs, map[int]int{236: 2, 5: 0, 2: 1}[request.PromptTokens])
 	}
 }
 
