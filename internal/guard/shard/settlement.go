@@ -64,13 +64,19 @@ func (s *settler) handleSettlements(from *session, request *Request) {
 func (s *settler) handleReadFailure(watch *protocol.Watch) {
 	switch unsettled := s.ledger.FindUnsettled(watch.Ticket); {
 	case unsettled == nil:
-	case watch.ReadFailure == protocol.ReadUnavailable:
+	case watch.ReadFailure == protocol.ReadUnavailable && !s.isUnavailableTooLong(unsettled):
 		s.logDelivery(record.DeliveryUnavailable, watch.Ticket)
 	case s.mayHaveExpired(unsettled):
 		s.logDelivery(record.DeliveryExpired, watch.Ticket)
 	default:
 		s.creditTicket(unsettled, protocol.CodeWorkerLost)
 	}
+}
+
+// isUnavailableTooLong reports whether the result's retention has passed since a client first failed to get it.
+func (s *settler) isUnavailableTooLong(unsettled *ledger.Unsettled) bool {
+	return unsettled.FirstUnavailableAt != 0 &&
+		s.step.getAge(unsettled.FirstUnavailableAt) > max(s.findHolder(unsettled.Worker).retention, protocol.DeliveryTimeout)
 }
 
 // mayHaveExpired reports whether the client could have fetched the result for its whole retention.
@@ -134,11 +140,12 @@ func (s *settler) reviewTicket(unsettled *ledger.Unsettled) (cause protocol.Code
 	holder := s.findHolder(unsettled.Worker)
 	retention, age := max(holder.retention, protocol.DeliveryTimeout), s.step.getAge(unsettled.CompletedAt)
 	switch {
-	case unsettled.IsUnavailable && s.step.getAge(unsettled.FirstUnavailableAt) > retention:
+	case unsettled.IsUnavailable && s.isUnavailableTooLong(unsettled):
 		return protocol.CodeWorkerLost, false
 	case unsettled.IsUnavailable:
 		return protocol.CodeNone, false
-	case holder.isLost: // The retention does not run while no client could fetch the result.
+	// The retention does not run while no client could fetch the result, or a client repeats a read that has failed.
+	case holder.isLost, unsettled.FirstUnavailableAt != 0:
 		return protocol.CodeNone, unsettled.CompletedAt.Window() < s.step.catalog.GetRetentionWatermark(s.step.now)
 	default:
 		return protocol.CodeNone, min(age, s.step.elapsed-holder.foundAt) > retention

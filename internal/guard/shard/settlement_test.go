@@ -155,6 +155,21 @@ func TestReadThatFollowsAFailedOneIsNotOvertakenByItsCredit(t *testing.T) {
 	f.requireBilled()
 }
 
+// Each lookup waits 2 s for a worker that only the guards can reach.
+func TestPollingClientOfAnUnavailableResultIsCredited(t *testing.T) {
+	for _, pause := range []time.Duration{0, time.Second} {
+		f, ticket := newCompletedFixture(t, false)
+		for range resultRetention/(2*time.Second+pause) + 2 {
+			delete(f.sessions, 3)
+			f.query(3, protocol.QueryLookup, "a")
+			f.run(2 * time.Second)
+			f.reportReadFailure(ticket, protocol.ReadUnavailable)
+			f.run(pause)
+		}
+		f.requireCredited()
+	}
+}
+
 func TestUnfetchedResultSettlesAfterItsRetention(t *testing.T) {
 	f, _ := newCompletedFixture(t, false)
 	f.run(resultRetention - time.Second)
