@@ -22,6 +22,9 @@ Only the chosen one was built.
 
 A gateway compares the catalog with what it expects, and resends on a difference. So there is no answer, no heartbeat, and no state in the leader, and a wrong `gateway retire` repairs itself when the gateway returns.
 
+The first version sent the endpoint only after the bind. A gateway that was killed in between had none, so no successor closed it: 30 kills at 20 to 250 ms after the start left one open in 3 of 3 runs.
+The first registration now names the endpoint, and a flag reports the bind (0 of 3 runs). A gateway that stops while the guards have no majority still stays open, and logs the command that retires it.
+
 ## Live counts
 
 `status` summed the open window and the two before it, whose refusals were not yet logged, and did not mark them. The first fix ended the minute a fixed 3 s ago, which delayed every figure, and failed five tests

@@ -34,7 +34,7 @@ func TestEvictionDoesNotReachAnUnsubmittedRequest(t *testing.T) {
 	config.Logger = slog.Default()
 	config.Ops = ops.New()
 	config.MaxConnections = 1
-	g, err := newGateway(t.Context(), config)
+	g, err := newGateway(t.Context(), config, "")
 	require.NoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)

@@ -206,7 +206,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	peers, closePeers := context.WithCancel(context.Background())
 	defer closePeers()
-	g, err := newGateway(peers, config)
+	g, err := newGateway(peers, config, formatEndpoint(hostName, *config.Address, config.Address.Port))
 	if err != nil {
 		return err
 	}
@@ -226,7 +226,7 @@ func Run(ctx context.Context, config Config) error {
 		g.stop()
 		return fmt.Errorf("--listen: %w", err)
 	}
-	g.machine.HandleListen(g.lock(), hostName+" "+g.listener.Addr().String())
+	g.machine.HandleListen(g.lock(), formatEndpoint(hostName, *config.Address, g.listener.Addr().(*net.TCPAddr).Port))
 	g.unlock()
 	g.acceptor.Go(func() { g.server.Serve(g.listener) })
 	config.Ops.SetReadiness(g.checkReadiness)
@@ -253,6 +253,12 @@ func Run(ctx context.Context, config Config) error {
 	return err
 }
 
+// formatEndpoint returns the protocol.GatewayRegistration.Endpoint of address with its port replaced.
+func formatEndpoint(hostName string, address net.TCPAddr, port int) string {
+	address.Port = port
+	return hostName + " " + address.String()
+}
+
 func (g *gateway) openListener(ctx context.Context) (net.Listener, error) {
 	var config net.ListenConfig
 	// Multipath TCP adds CPU time to every handshake, and TCP_INFO then describes only one subflow.
@@ -271,7 +277,7 @@ func (g *gateway) stopAccepting() {
 	g.acceptor.Wait()
 }
 
-func newGateway(peers context.Context, config Config) (*gateway, error) {
+func newGateway(peers context.Context, config Config, endpoint string) (*gateway, error) {
 	var limit syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
 		return nil, fmt.Errorf("read the descriptor limit: %w", err)
@@ -336,6 +342,7 @@ func newGateway(peers context.Context, config Config) (*gateway, error) {
 			MaxWorkerLinks:      workerLinks,
 			MaxPredialedWorkers: maxPredialedWorkers,
 			Name:                config.Name,
+			Endpoint:            endpoint,
 			Memory:              memory,
 			Unreported:          config.Unreported.Windows,
 		},
@@ -419,9 +426,12 @@ func (g *gateway) stop() {
 	g.server.Close()
 	g.machine.Stop(g.lock()) // The final counts must follow the last refusal that a client can get.
 	g.unlock()
-	g.waitUntil(deregistrationTimeout, func() bool {
+	if !g.waitUntil(deregistrationTimeout, func() bool {
 		return g.machine.GetCatalog().Version == 0 || g.machine.IsStopped() && g.machine.IsRegistered()
-	})
+	}) {
+		g.config.Logger.Warn("the guards did not confirm the shutdown; if status lists this gateway as silent, retire it",
+			"command", "floorguard gateway retire "+g.config.Name)
+	}
 }
 
 // waitUntil polls condition under the mutex and reports whether it held within timeout.

@@ -43,9 +43,9 @@ type Config struct {
 	MaxWorkerLinks int
 	// MaxPredialedWorkers is the count of worker processes up to which all are dialed in advance.
 	MaxPredialedWorkers int
-	// Name and Memory are only reported to the guards.
-	Name   string
-	Memory protocol.InFloorMemory
+	// Name, Endpoint and Memory are only reported to the guards.
+	Name, Endpoint string
+	Memory         protocol.InFloorMemory
 	// Unreported is GetUnreportedWindows of the run in the previous epoch, if any.
 	Unreported UnreportedWindows
 }
@@ -146,7 +146,9 @@ func New(config Config, output Output) *Machine {
 		shedHints:   map[poolKey]shedHint{},
 	}
 	m.uncountedAfterCatalog = config.Unreported.AllShards
-	m.registrar.expected = protocol.GatewayRegistration{Incarnation: config.Incarnation, Name: config.Name}
+	m.registrar.expected = protocol.GatewayRegistration{
+		Incarnation: config.Incarnation, Name: config.Name, Endpoint: config.Endpoint,
+	}
 	m.Guards = GuardClient{
 		environment: &m.environment,
 		machine:     m,

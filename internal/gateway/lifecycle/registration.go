@@ -19,10 +19,10 @@ type registrar struct {
 	guardIndex int
 }
 
-// HandleListen reports that the gateway has bound endpoint, which is protocol.GatewayRegistration.Endpoint.
+// HandleListen reports that the gateway has bound endpoint, which differs from Config.Endpoint if that has port 0.
 func (m *Machine) HandleListen(now time.Duration, endpoint string) {
 	m.setTime(now)
-	m.registrar.expected.Endpoint, m.nextTick = endpoint, now
+	m.registrar.expected.Endpoint, m.registrar.expected.IsListening, m.nextTick = endpoint, true, now
 }
 
 // IsRegistered reports whether the catalog has the gateway's current registration; after Stop, its final one.

@@ -40,6 +40,20 @@ func TestRegistrationIsRepeatedOnlyWhileTheCatalogLacksIt(t *testing.T) {
 	require.Equal(t, counts[len(counts)-1].Through, final.Windows.Last)
 }
 
+func TestRegistrationNamesTheEndpointBeforeTheGatewayListens(t *testing.T) {
+	h := newHarness(t, 1, RouteAuto)
+	h.inbox, h.config.Endpoint = nil, "host :80"
+	clear(h.subscribed)
+	h.Machine = New(h.config, h)
+	expected := h.commitRegistration()
+	require.Equal(t, "host :80", expected.Endpoint)
+	require.False(t, expected.IsListening)
+
+	h.HandleListen(h.time, expected.Endpoint)
+	expected.IsListening = true
+	require.Equal(t, expected, h.commitRegistration())
+}
+
 func TestRegistrationIncludesTheRefusalsBeforeTheFirstContact(t *testing.T) {
 	h := newHarness(t, 1, RouteAuto)
 	h.runFor(time.Minute)

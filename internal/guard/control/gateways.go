@@ -68,12 +68,14 @@ func (l *Leader) registerGateway(change *catalog.Change, requested protocol.Gate
 			previous = other
 		}
 	}
-	requested.Endpoint = cmp.Or(requested.Endpoint, previous.Endpoint) // Messages can be reordered.
+	if previous.IsListening { // Messages can be reordered.
+		requested.Endpoint, requested.IsListening = previous.Endpoint, true
+	}
 	if previous.IsFinal || requested == previous {
 		return
 	}
 	change.Gateways = append(change.Gateways, requested)
-	if requested.Endpoint == previous.Endpoint {
+	if requested.IsListening == previous.IsListening {
 		return
 	}
 	// The gateway has bound its address, so an earlier process with that address on that host no longer listens.

@@ -12,7 +12,8 @@ import (
 
 func (c *cluster) registerGateway(id protocol.Incarnation, name, endpoint string) protocol.GatewayRegistration {
 	registration := protocol.GatewayRegistration{
-		Incarnation: id, Name: name, Endpoint: endpoint, Windows: protocol.WindowSpan{First: c.now.Window()},
+		Incarnation: id, Name: name, Endpoint: endpoint, IsListening: endpoint != "",
+		Windows: protocol.WindowSpan{First: c.now.Window()},
 	}
 	c.sendRegistration(registration)
 	return registration
@@ -47,6 +48,21 @@ func TestOnlyARestartOnTheSameEndpointClosesARegistration(t *testing.T) {
 
 	c.sendRegistration(first) // It still drains its connections.
 	require.Equal(t, []protocol.Incarnation{1, 2, 3, 4}, c.listOpenGateways())
+}
+
+func TestRestartClosesTheRegistrationOfAGatewayThatDiedBeforeItListened(t *testing.T) {
+	c := newCluster(t, 1, 0)
+	listening := c.registerGateway(1, "a", "host-1 :80")
+	starting := listening
+	starting.Incarnation, starting.IsListening = 2, false
+	c.sendRegistration(starting)
+	require.Equal(t, []protocol.Incarnation{1, 2}, c.listOpenGateways(), "gateway 1 may still have the port")
+
+	successor := c.registerGateway(3, "a", "host-1 :80")
+	require.Equal(t, []protocol.Incarnation{3}, c.listOpenGateways())
+	starting.Incarnation = 3
+	c.sendRegistration(starting) // It was delayed.
+	require.Equal(t, &successor, c.catalog.Gateways.Find(3))
 }
 
 func TestDelayedRegistrationReopensNoFinalOne(t *testing.T) {

@@ -35,8 +35,9 @@ func (p *GatewayProfile) Code(c *codec.Coder) {
 type GatewayRegistration struct {
 	Incarnation Incarnation
 	Name        string
-	// Endpoint is the host name and the address of the tenant API, or "" until the gateway listens.
-	Endpoint string
+	// Endpoint is the host name and the address of the tenant API. IsListening is set once the gateway has bound it.
+	Endpoint    string
+	IsListening bool
 	// Windows.Last is 0 while the gateway may be running.
 	Windows WindowSpan
 	// IsFinal is set if the gateway itself has set Windows.Last, at its shutdown.
@@ -53,5 +54,5 @@ func (r *GatewayRegistration) Code(c *codec.Coder) {
 	codec.String(c, &r.Endpoint)
 	codec.Int(c, &r.Windows.First)
 	codec.Int(c, &r.Windows.Last)
-	codec.Flags(c, &r.IsFinal)
+	codec.Flags(c, &r.IsFinal, &r.IsListening)
 }
