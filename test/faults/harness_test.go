@@ -1,5 +1,5 @@
 // Package faults tests promises P1 to P6 on clusters of real processes, with the scenarios
-// of scenarios/faults. Latency (P7, P8) depends on the machine, and is not asserted.
+// of scenarios/faults. Latency (P7, P8) depends on the machine, and is asserted only by a test that runs alone.
 package faults
 
 import (
@@ -94,6 +94,13 @@ func runBench(t *testing.T, path string) *scenarioRun {
 		slices.DeleteFunc(run.VoidReasons, func(reason string) bool { return strings.Contains(reason, "max_lag") }),
 	)
 	return run
+}
+
+// assertNoFailedPromise includes P7 and P8.
+func (r *scenarioRun) assertNoFailedPromise() {
+	for _, promise := range r.Promises {
+		assert.NotEqual(r.t, checker.VerdictFail, promise.Verdict, "%s failed: %+v", promise.ID, promise.Violations)
+	}
 }
 
 func (r *scenarioRun) listGuardPaths(entry string) []string {

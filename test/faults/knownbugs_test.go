@@ -16,9 +16,7 @@ const idleCores = "on 4 idle cores"
 // assertNoPromiseFails runs the scenario at path, which is relative to the repository, and checks latency too.
 func assertNoPromiseFails(path string) func(*testing.T) {
 	return func(t *testing.T) {
-		for _, promise := range runBench(t, filepath.Join("..", "..", path)).Promises {
-			assert.NotEqual(t, checker.VerdictFail, promise.Verdict, "%s failed: %+v", promise.ID, promise.Violations)
-		}
+		runBench(t, filepath.Join("..", "..", path)).assertNoFailedPromise()
 	}
 }
 

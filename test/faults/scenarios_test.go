@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -47,8 +48,11 @@ func TestPartitionedLeadersStepDown(t *testing.T) {
 	runScenario(t, "guard-partitions").assertGuardsLogged("leader steps down without responses from a quorum")
 }
 
+// A step of cluster time would make open tickets late, so this test also asserts P7 and P8, and runs alone.
 func TestLargeClockStepFailsNoTicket(t *testing.T) {
-	for answer := range runScenario(t, "clock-step").Answers {
+	run := runBench(t, filepath.Join("..", "..", "scenarios", "faults", "clock-step.yaml"))
+	run.assertNoFailedPromise()
+	for answer := range run.Answers {
 		assert.False(t, strings.HasPrefix(answer, "5"), "a request got %q", answer)
 	}
 }
