@@ -69,9 +69,11 @@ release:
 	done
 	cd dist && shasum -a 256 *.tar.gz > SHA256SUMS
 
-# The manual links to the API definitions, the journal and the sources, so an archive has every committed file.
+# The manual and the files that it links to. It names sources and the journal by their paths, without a link.
 release-files:
-	git archive HEAD | tar -x -C $(RELEASE_DIRECTORY)
+	git ls-files -z LICENSE README.md CHANGELOG.md api deploy docs examples scenarios \
+		':!*.go' ':!*/buf.gen.yaml' ':!*/testdata/*' ':!*_test.yaml' ':!deploy/Dockerfile*' | \
+		tar -c --null -T - -f - | tar -x -C $(RELEASE_DIRECTORY) -f -
 
 clean:
 	rm -rf bin dist

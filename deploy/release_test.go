@@ -25,6 +25,10 @@ func TestReleaseArchiveHasEveryLinkedFile(t *testing.T) {
 	for _, name := range []string{"README.md", "CHANGELOG.md", "api/openapi.yaml", "api/learner/v1/learner.proto"} {
 		require.FileExists(t, filepath.Join(root, name))
 	}
+	for _, name := range []string{"internal", "journal", "deploy/deploy.go"} {
+		_, err := os.Stat(filepath.Join(root, name))
+		require.ErrorIs(t, err, fs.ErrNotExist, "users do not need %s", name)
+	}
 	linkCount := 0
 	require.NoError(t, filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
 		if err != nil || filepath.Ext(path) != ".md" {
