@@ -19,4 +19,5 @@ from the leader shortens the search for a route, but fails under the same faults
 the next heartbeat restores it.
 
 A later `-stress` run failed 1 of 1,500 seeds (2602). The only guard paused, lost power twice, and was then cut off. Two workers kept a half-open connection until their 700 ms timeout, and
-no heartbeat of theirs arrived for 1.5 s. A shorter timeout would probably lower the rate, at the price of more handshakes in each outage; it was not tried.
+no heartbeat of theirs arrived for 1.5 s. A shorter timeout would probably lower the rate, at the price of more handshakes in each outage.
+With that timeout at 450 ms, seed 2602 passes, but the same 1,500 seeds (2000 to 3499) still have one failure, seed 2985, which was not traced. So the timeout is unchanged.
