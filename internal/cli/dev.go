@@ -62,7 +62,9 @@ same ports, keys and history, and each omitted size keeps its previous value.`,
 		"1, or as many as fit all workers into 16 processes",
 		"workers that one process hosts",
 	)
-	addCount(&options.Slots, "slots", devcluster.DefaultSlots, "requests that each worker runs at once")
+	addCount(&options.Slots, "slots",
+		fmt.Sprintf("%d, or %d with --batching", devcluster.DefaultSlots, devcluster.DefaultBatchingSlots),
+		"requests that each worker runs at once")
 	addCount(
 		&options.CapacityRPS,
 		"capacity-rps",
@@ -87,6 +89,9 @@ same ports, keys and history, and each omitted size keeps its previous value.`,
 		"",
 		"`URL` of an OpenAI-compatible server to which workers forward, instead of simulating",
 	)
+	flags.StringVar(&options.Batching, "batching", "", batchingUsage)
+	command.MarkFlagsMutuallyExclusive("batching", "backend")
+	command.MarkFlagsMutuallyExclusive("batching", "service-time-ms")
 	flags.BoolVar(&options.AllowSharedCache, "allow-shared-cache", false, allowSharedCacheUsage)
 	flags.StringVar(
 		&options.LearnerFault,

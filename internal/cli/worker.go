@@ -14,6 +14,7 @@ import (
 	"github.com/floorguard/floorguard/internal/worker"
 	"github.com/floorguard/floorguard/internal/worker/backend"
 	"github.com/floorguard/floorguard/internal/worker/simulator"
+	"github.com/floorguard/floorguard/internal/worker/simulator/batching"
 )
 
 // defaultBackendCancelDelay is declared until the delay is measured, and if it cannot be.
@@ -115,6 +116,8 @@ func newWorkerCommand() *cobra.Command {
 	)
 	addBackendFlags(flags, &config.Backend)
 	addSimulatorFlags(flags, &config.Simulator)
+	addBatchingFlags(flags, &config.Simulator.Batching)
+	command.MarkFlagsMutuallyExclusive("batching", "backend")
 
 	command.RunE = node.wrapRun(func(ctx context.Context, node *nodeEnvironment) (err error) {
 		config.Name = node.Name
@@ -246,6 +249,23 @@ func addSimulatorFlags(flags *pflag.FlagSet, config *simulator.Config) {
 		"simulator: show a unary request's tokens only at its end, like a backend that cannot run it as a stream",
 	)
 	flags.Uint64Var(&config.Seed, "seed", config.Seed, "simulator: random seed, combined with each worker's name")
+}
+
+var batchingUsage = "simulate a batching server with a prefix cache, of this `profile`: " + batching.ListProfiles()
+
+func addBatchingFlags(flags *pflag.FlagSet, config *simulator.BatchingConfig) {
+	flags.StringVar(&config.Profile, "batching", "", batchingUsage)
+	flags.IntVar(&config.MemoryTokens, "kv-cache-tokens", 0,
+		"batching: size of the memory for running sequences and cached prefixes (default: the profile's)")
+	flags.IntVar(&config.BlockTokens, "kv-block-tokens", config.BlockTokens,
+		"batching: unit of that memory and of the prefix cache; a larger one saves the simulator's memory")
+	flags.IntVar(&config.StepTokens, "step-tokens", config.StepTokens, "batching: token budget of a step")
+	flags.IntVar(&config.ChunkTokens, "prefill-chunk-tokens", 0,
+		"batching: most tokens of one prompt in a step (default: --step-tokens)")
+	flags.BoolVar(&config.UsesPriority, "batching-priority", false,
+		"batching: admit and preempt by class before arrival, like a server with --backend-priority")
+	flags.IntVar(&config.MeanOutputTokens, "mean-output-tokens", config.MeanOutputTokens,
+		"batching: mean length at which an output stops, unless max_tokens is less")
 }
 
 func parseCancelDelay(text string, hasBackend bool) (time.Duration, error) {

@@ -193,6 +193,7 @@ var executionKind = recordKind[history.Execution]{
 		codeColumn(c, records, asDelta, func(e *history.Execution) *int64 { return &e.End })
 		codeColumn(c, records, asVarint, func(e *history.Execution) *uint32 { return &e.FirstToken })
 		codeColumn(c, records, asVarint, func(e *history.Execution) *uint32 { return &e.HealthyService })
+		codeColumn(c, records, asVarint, func(e *history.Execution) *uint32 { return &e.HealthyFirstToken })
 		codeColumn(c, records, asVarint, func(e *history.Execution) *uint32 { return &e.PromptTokens })
 		codeColumn(c, records, asVarint, func(e *history.Execution) *uint32 { return &e.CompletionTokens })
 		codeColumn(c, records, asVarint, func(e *history.Execution) *uint16 { return &e.Node })

@@ -168,6 +168,19 @@ func TestDeadlineCountsWhatItLeavesOut(t *testing.T) {
 	}
 }
 
+func TestDelayInsideABatchingServerDoesNotExcuseALateStream(t *testing.T) {
+	for healthyFirstToken, expected := range map[uint32]OnTime{200_000: {Covered: 1, Late: 1}, 200_001: {}} {
+		f := newFixture()
+		late := f.addCompletion(acme, getTime(5), true)
+		delayOutcome(late, history.Second)
+		late.attempts[0].Flags |= history.FlagStream
+		execution := &late.executions[0]
+		execution.FirstToken = uint32(execution.End - execution.Start)
+		execution.HealthyService, execution.HealthyFirstToken = 250_000, healthyFirstToken
+		assert.Equal(t, expected, f.check(t).Tenants[acme].OnTime)
+	}
+}
+
 func TestGuardChoosesWhichRequestsOfABurstConformButNotHowMany(t *testing.T) {
 	for _, test := range []struct {
 		secondSend       float64

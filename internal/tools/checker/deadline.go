@@ -98,9 +98,13 @@ func (t *aggregate) sampleDeadlines(r *request) {
 			execution := r.executions[0]
 			sample.work, needed = execution.HealthyService, int64(execution.HealthyService)
 			duration := execution.End - execution.Start
-			if stream && duration > 0 && execution.State == history.StateCompleted {
+			switch {
+			case stream && execution.HealthyFirstToken != 0:
+				// On a batching server, the observed FirstToken includes other requests' prompts.
+				needed = int64(execution.HealthyFirstToken)
+			case stream && duration > 0 && execution.State == history.StateCompleted:
 				needed = needed * int64(execution.FirstToken) / duration
-			} else if stream {
+			case stream:
 				needed = min(needed, int64(execution.FirstToken))
 			}
 			if state == history.StateCompleted && ticket.result != nil && execution.End != 0 && !failing && !abandoned {

@@ -262,7 +262,7 @@ func (f *fixture) writeExecutions(output io.Writer, node int) {
 			if e.End != 0 {
 				_, _ = fmt.Fprintf(
 					output,
-					`{"event":"end","worker":%q,"execution":"%s-%d","time_us":%d,"state":%q,"prompt_tokens":%d,"completion_tokens":%d,"first_token_us":%d,"healthy_service_us":%d}`+"\n",
+					`{"event":"end","worker":%q,"execution":"%s-%d","time_us":%d,"state":%q,"prompt_tokens":%d,"completion_tokens":%d,"first_token_us":%d,"healthy_service_us":%d,"healthy_first_token_us":%d}`+"\n",
 					worker.Name,
 					user,
 					index,
@@ -272,6 +272,7 @@ func (f *fixture) writeExecutions(output io.Writer, node int) {
 					e.CompletionTokens,
 					e.FirstToken,
 					e.HealthyService,
+					e.HealthyFirstToken,
 				)
 			}
 		}

@@ -141,6 +141,8 @@ func (l layout) configureWorker(node *clusterfile.Node, index int) []string {
 		if settings.AllowSharedCache {
 			arguments = append(arguments, "--allow-shared-cache")
 		}
+	} else if settings.Batching != "" {
+		arguments = append(arguments, "--batching", settings.Batching)
 	} else {
 		arguments = append(arguments, "--service-time-ms", strconv.FormatFloat(settings.ServiceTimeMS, 'f', -1, 64))
 	}

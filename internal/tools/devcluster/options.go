@@ -2,11 +2,14 @@ package devcluster
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/cli/clusterfile"
+	"github.com/floorguard/floorguard/internal/worker/simulator/batching"
 )
 
 // Defaults for a new cluster.
@@ -19,12 +22,17 @@ const (
 	DefaultWorkers       = 4
 	DefaultLearners      = 1
 	DefaultSlots         = 16
+	DefaultBatchingSlots = 64
 	DefaultServiceTimeMS = 40
 	DefaultStartTimeout  = time.Minute
+
+	// With Batching, the default capacity is that for requests of this size.
+	batchingPromptTokens, batchingOutputTokens = 1024, 256
 
 	// maxDefaultWorkerProcesses is the worker count beyond which workers share processes by default.
 	maxDefaultWorkerProcesses = 16
 	maxProcesses              = 1024
+	maxSlots                  = 65_535
 	maxWorkers                = 100_000
 )
 
@@ -50,6 +58,8 @@ type Options struct {
 	Slots, CapacityRPS int
 	// ServiceTimeMS is the simulator's median service time.
 	ServiceTimeMS float64
+	// Batching is the workers' --batching profile, which replaces ServiceTimeMS. A resume keeps it unless that is set.
+	Batching string
 	// Backend is the URL of an OpenAI-compatible server that replaces the simulator.
 	Backend string
 	// AllowSharedCache is the workers' --allow-shared-cache. A resume keeps it only if Backend is empty.
@@ -83,13 +93,27 @@ type settings struct {
 	Slots             int     `json:"slots"`
 	CapacityRPS       int     `json:"capacity_rps,omitempty"`
 	ServiceTimeMS     float64 `json:"service_time_ms"`
+	Batching          string  `json:"batching,omitempty"`
 	Backend           string  `json:"backend,omitempty"`
 	AllowSharedCache  bool    `json:"allow_shared_cache,omitempty"`
 }
 
 // mergeSettings overlays options on the saved settings and the defaults, and validates the result.
 func mergeSettings(options Options, saved settings) (settings, error) {
+	if options.Batching == "" && options.ServiceTimeMS == 0 {
+		options.Batching = saved.Batching
+	} else if options.Batching != "" && saved.Backend != "" {
+		return settings{}, errors.New("the existing cluster has a --backend: use another --dir for --batching")
+	}
+	defaultSlots := DefaultSlots
+	if options.Batching != "" {
+		defaultSlots = DefaultBatchingSlots
+		if _, err := batching.NewConfig(options.Batching, defaultSlots); err != nil {
+			return settings{}, err
+		}
+	}
 	merged := settings{
+		Batching:          options.Batching,
 		Guards:            cmp.Or(options.Guards, saved.Guards, DefaultGuards),
 		Shards:            cmp.Or(options.Shards, saved.Shards, DefaultShards),
 		Gateways:          cmp.Or(options.Gateways, saved.Gateways, DefaultGateways),
@@ -97,7 +121,7 @@ func mergeSettings(options Options, saved settings) (settings, error) {
 		Learners:          cmp.Or(options.Learners, saved.Learners, DefaultLearners),
 		WorkersPerProcess: cmp.Or(options.WorkersPerProcess, saved.WorkersPerProcess),
 		Model:             cmp.Or(options.Model, saved.Model, DefaultModel),
-		Slots:             cmp.Or(options.Slots, saved.Slots, DefaultSlots),
+		Slots:             cmp.Or(options.Slots, saved.Slots, defaultSlots),
 		CapacityRPS:       cmp.Or(options.CapacityRPS, saved.CapacityRPS),
 		ServiceTimeMS:     cmp.Or(options.ServiceTimeMS, saved.ServiceTimeMS, DefaultServiceTimeMS),
 		Backend:           cmp.Or(options.Backend, saved.Backend),
@@ -113,7 +137,7 @@ func mergeSettings(options Options, saved settings) (settings, error) {
 		{"workers", float64(merged.Workers), maxWorkers},
 		{"learners", float64(merged.Learners), maxProcesses},
 		{"workers-per-process", float64(merged.getWorkersPerProcess()), maxWorkers},
-		{"slots", float64(merged.Slots), 65_535},
+		{"slots", float64(merged.Slots), maxSlots},
 		{"service-time-ms", merged.ServiceTimeMS, 3_600_000},
 		{"capacity-rps", float64(merged.getCapacityRPS()), 1e9},
 	} {
@@ -156,7 +180,13 @@ func (s settings) getWorkersPerProcess() int {
 // getCapacityRPS defaults to half of the rate at the median service time, because the simulator's
 // heavy tail, slower workers and slowdown under concurrency raise the mean well above the median.
 func (s settings) getCapacityRPS() int {
-	return cmp.Or(s.CapacityRPS, max(1, int(float64(s.Slots)*1000/s.ServiceTimeMS/2)))
+	serviceTimeMS := s.ServiceTimeMS
+	if config, err := batching.NewConfig(s.Batching, s.Slots); err == nil && s.Slots > 0 && s.Slots <= maxSlots {
+		prompts := slices.Repeat([]batching.Prompt{{Tokens: batchingPromptTokens}}, s.Slots)
+		_, batchTime := config.PredictAlone(prompts, 1, batchingOutputTokens)
+		serviceTimeMS = batchTime.Seconds() * 1000
+	}
+	return cmp.Or(s.CapacityRPS, max(1, int(float64(s.Slots)*1000/serviceTimeMS/2)))
 }
 
 func (s settings) countWorkerProcesses() int {

@@ -93,7 +93,7 @@ func (c *Cluster) loadTenants() (*config.TenantsFile, error) {
 	}
 	settings := c.state.Settings
 	deadlineMS := defaultDeadlineMS * max(1, settings.ServiceTimeMS/DefaultServiceTimeMS)
-	if settings.Backend != "" {
+	if settings.Backend != "" || settings.Batching != "" {
 		deadlineMS = backendDeadlineMS
 	}
 	return &config.TenantsFile{Tenants: []config.Tenant{

@@ -54,7 +54,12 @@ type End struct {
 	// FirstToken is the time from the start to the first token of a stream; otherwise 0.
 	FirstToken time.Duration
 	// HealthyService is the time that the whole request needs without injected faults.
+	// On a batching server it is that of the request alone with an empty cache, so that no load or placement raises it.
 	HealthyService time.Duration
+	// HealthyFirstToken is the part of HealthyService before the first token, and CachedTokens the part of
+	// the prompt that was not computed. Each is left out of the record if it is 0 or unknown.
+	HealthyFirstToken time.Duration
+	CachedTokens      uint32
 }
 
 // Recorder receives an executor's records. It must not retain their slices or strings.
@@ -139,6 +144,12 @@ func (w *Writer) RecordEnd(end End) {
 	line = appendNumber(line, `,"completion_tokens":`, int64(end.Tokens.Completion))
 	line = appendNumber(line, `,"first_token_us":`, end.FirstToken.Microseconds())
 	line = appendNumber(line, `,"healthy_service_us":`, end.HealthyService.Microseconds())
+	if end.HealthyFirstToken != 0 {
+		line = appendNumber(line, `,"healthy_first_token_us":`, end.HealthyFirstToken.Microseconds())
+	}
+	if end.CachedTokens != 0 {
+		line = appendNumber(line, `,"cached_tokens":`, int64(end.CachedTokens))
+	}
 	w.setPendingLocked(append(line, "}\n"...))
 }
 

@@ -24,7 +24,8 @@ func TestRecordsFollowAPartialLineAndAreFlushedAtExit(t *testing.T) {
 	)
 	writer.RecordEnd(
 		End{Worker: "w-1", Execution: []byte("e1"), Time: 9, State: Completed, Tokens: core.Tokens{Prompt: 3, Completion: 4},
-			FirstToken: time.Microsecond, HealthyService: time.Millisecond},
+			FirstToken: time.Microsecond, HealthyService: time.Millisecond,
+			HealthyFirstToken: 2 * time.Microsecond, CachedTokens: 2},
 	)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
@@ -40,7 +41,7 @@ func TestRecordsFollowAPartialLineAndAreFlushedAtExit(t *testing.T) {
 		lines[1],
 	)
 	require.JSONEq(t, `{"event":"end","worker":"w-1","execution":"e1","time_us":9,"state":"completed","prompt_tokens":3,
-		"completion_tokens":4,"first_token_us":1,"healthy_service_us":1000}`, lines[2])
+		"completion_tokens":4,"first_token_us":1,"healthy_service_us":1000,"healthy_first_token_us":2,"cached_tokens":2}`, lines[2])
 }
 
 func FuzzAppendJSONString(f *testing.F) {

@@ -14,7 +14,7 @@ const maxSlowdown = 10000
 type Fault struct {
 	// Hang stops all progress, cancellations included, while heartbeats continue.
 	Hang bool
-	// Slowdown, if above 1, multiplies the service time of the jobs that start.
+	// Slowdown, if above 1, multiplies the duration of the jobs, or with batching the steps, that start.
 	Slowdown float64
 }
 
@@ -51,6 +51,9 @@ func (s *Simulator) SetFault(now protocol.Time, name string, fault Fault) error 
 				s.timers.Schedule(&e.timer, now)
 			}
 			d.suspended = nil
+			if d.batchServer != nil {
+				d.batchServer.resumeSteps(now)
+			}
 		}
 	}
 	if !found {

@@ -48,6 +48,8 @@ type Config struct {
 	// Turn it off to simulate jobs that run as streams, which shows a slowdown sooner (journal/one-scheduler.md).
 	HideUnaryTokens bool
 	Seed            uint64
+	// Batching, with a Profile, replaces ServiceTime, PrefillShare and Contention. Noise and tail then apply to each step.
+	Batching BatchingConfig
 }
 
 // NewDefaultConfig returns a mildly irregular simulator.
@@ -55,7 +57,7 @@ func NewDefaultConfig() Config {
 	return Config{ServiceTime: 50 * time.Millisecond, PrefillShare: 0.1, NoiseSigma: 0.1,
 		TailProbability: 0.005, TailShape: 2, TailMax: 2.5, WorkerSpread: 0.05, PhaseSpread: 0.05,
 		Drift: 0.03, DriftPeriod: time.Minute, Contention: 0.05, ChunkInterval: 5 * time.Millisecond,
-		StallTimeout: 2 * time.Second, HideUnaryTokens: true, Seed: 1}
+		StallTimeout: 2 * time.Second, HideUnaryTokens: true, Seed: 1, Batching: newDefaultBatchingConfig()}
 }
 
 // Validate checks the range of each parameter.
@@ -88,7 +90,7 @@ func (c *Config) Validate() error {
 			)
 		}
 	}
-	return nil
+	return c.Batching.validate()
 }
 
 // speedModel is the service time distribution of one worker.
@@ -97,7 +99,9 @@ type speedModel struct {
 	source rand.PCG
 	// Nanoseconds for each prompt token and each output token.
 	prefillCost, decodeCost float64
-	driftPhase              float64
+	// The factors by which this worker takes longer than the median one.
+	prefillFactor, decodeFactor float64
+	driftPhase                  float64
 }
 
 func newSpeedModel(config *Config, name string) speedModel {
@@ -106,9 +110,11 @@ func newSpeedModel(config *Config, name string) speedModel {
 	overall := (2*random.Float64() - 1) * config.WorkerSpread
 	skew := (2*random.Float64() - 1) * config.PhaseSpread
 	median, driftPhase := float64(config.ServiceTime), random.Float64()
+	prefillFactor, decodeFactor := math.Exp(overall+skew), math.Exp(overall-skew)
 	return speedModel{config: config, source: *source, driftPhase: driftPhase,
-		prefillCost: median * config.PrefillShare / referencePromptTokens * math.Exp(overall+skew),
-		decodeCost:  median * (1 - config.PrefillShare) / referenceCompletionTokens * math.Exp(overall-skew)}
+		prefillFactor: prefillFactor, decodeFactor: decodeFactor,
+		prefillCost: median * config.PrefillShare / referencePromptTokens * prefillFactor,
+		decodeCost:  median * (1 - config.PrefillShare) / referenceCompletionTokens * decodeFactor}
 }
 
 // drawFactor returns the product of noise, tail, drift and contention. load is in [0, 1].

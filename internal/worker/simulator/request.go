@@ -26,12 +26,21 @@ type request struct {
 	dimensions   int
 	includeUsage bool
 	base64       bool
+	stopsEarly   bool // before max_tokens
 	// invalid, unless empty, is the message of a 400 response.
 	invalid string
 }
 
-// parseRequest reads body in one pass. user aliases body.
-func parseRequest(job *core.Job, body []byte) (parsed request, user string) {
+// bodyFields are the fields that are needed only at a job's start. Their strings alias the body.
+type bodyFields struct {
+	user, cacheSalt string
+	// These are JSON.
+	messages, tools, prompt, input, metadata string
+	hasMaxTokens, ignoresEOS                 bool
+}
+
+// parseRequest reads body in one pass.
+func parseRequest(job *core.Job, body []byte) (parsed request, fields bodyFields) {
 	var maxTokens, maxCompletionTokens int64
 	choices := int64(1)
 	inputs := int64(1)
@@ -50,7 +59,17 @@ func parseRequest(job *core.Job, body []byte) (parsed request, user string) {
 		case "n":
 			choices = value.Int()
 		case "user":
-			user = value.Str
+			fields.user = value.Str
+		case "cache_salt":
+			fields.cacheSalt = value.Str
+		case "messages":
+			fields.messages = value.Raw
+		case "tools":
+			fields.tools = value.Raw
+		case "metadata":
+			fields.metadata = value.Raw
+		case "ignore_eos":
+			fields.ignoresEOS = value.Bool()
 		case "stream_options":
 			parsed.includeUsage = value.Get("include_usage").Bool()
 		case "encoding_format":
@@ -58,10 +77,10 @@ func parseRequest(job *core.Job, body []byte) (parsed request, user string) {
 		case "dimensions":
 			dimensions = value.Int()
 		case "input":
-			inputs = countInputs(value)
+			inputs, fields.input = countInputs(value), value.Raw
 		case "prompt":
 			if job.Endpoint == protocol.EndpointCompletions {
-				promptCount = max(countInputs(value), 1)
+				promptCount, fields.prompt = max(countInputs(value), 1), value.Raw
 			}
 		}
 		return true
@@ -69,8 +88,9 @@ func parseRequest(job *core.Job, body []byte) (parsed request, user string) {
 	if job.Endpoint == protocol.EndpointEmbeddings {
 		parsed.choices = parsed.checkRange("the count of inputs", inputs, maxEmbeddingInputs)
 		parsed.dimensions = parsed.checkRange("dimensions", dimensions, maxEmbeddingValues/parsed.choices)
-		return parsed, user
+		return parsed, fields
 	}
+	fields.hasMaxTokens = maxCompletionTokens != 0 || maxTokens != 0
 	tokens := int64(referenceCompletionTokens)
 	if maxCompletionTokens != 0 {
 		tokens = maxCompletionTokens
@@ -80,12 +100,17 @@ func parseRequest(job *core.Job, body []byte) (parsed request, user string) {
 	parsed.choices = parsed.checkRange("n", choices, maxChoices)
 	parsed.choices *= parsed.checkRange("the count of prompts", promptCount, maxOutputTokens/parsed.choices)
 	parsed.outputTokens = parsed.checkRange("max_tokens", tokens, maxOutputTokens/parsed.choices)
-	return parsed, user
+	return parsed, fields
 }
 
-// countInputs counts the inputs in "input" or "prompt". An array of numbers is one tokenized input.
+// isPromptList reports whether "input" or "prompt" is a list. An array of numbers is one tokenized input.
+func isPromptList(value gjson.Result) bool {
+	return value.IsArray() && value.Get("0").Type != gjson.Number
+}
+
+// countInputs counts the inputs in "input" or "prompt".
 func countInputs(value gjson.Result) int64 {
-	if value.IsArray() && value.Get("0").Type != gjson.Number {
+	if isPromptList(value) {
 		return value.Get("#").Int()
 	}
 	return 1

@@ -42,6 +42,10 @@ func (e *execution) appendUsage(buffer []byte) []byte {
 	if e.job.Endpoint != protocol.EndpointEmbeddings {
 		buffer = appendNumber(buffer, `,"completion_tokens":`, int(tokens.Completion))
 	}
+	if e.batch != nil {
+		buffer = appendNumber(buffer, `,"prompt_tokens_details":{"cached_tokens":`, e.batch.countCachedTokens())
+		buffer = append(buffer, '}')
+	}
 	return append(appendNumber(buffer, `,"total_tokens":`, int(tokens.Prompt)+int(tokens.Completion)), "}}"...)
 }
 
@@ -65,7 +69,9 @@ func (e *execution) appendChoice(buffer []byte, index, from, to int) []byte {
 	if e.isChat() {
 		buffer = append(buffer, '}')
 	}
-	if to == e.outputTokens {
+	if to == e.outputTokens && e.stopsEarly {
+		return append(buffer, `,"logprobs":null,"finish_reason":"stop"}`...)
+	} else if to == e.outputTokens {
 		return append(buffer, `,"logprobs":null,"finish_reason":"length"}`...)
 	}
 	return append(buffer, `,"finish_reason":null}`...)

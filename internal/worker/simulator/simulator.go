@@ -1,6 +1,6 @@
 // Package simulator is an executor that stands in for accelerators. Like package
-// core it is deterministic: all executions of a process share one heap of
-// deadlines, and the driver calls Advance at GetNextDeadline.
+// core it is deterministic: the driver calls Advance at GetNextDeadline. A job has its
+// own service time and timer or, with Config.Batching, shares its worker's steps.
 package simulator
 
 import (
@@ -25,6 +25,7 @@ type Simulator struct {
 	recorder executionlog.Recorder
 	devices  []*device
 	timers   timerheap.Heap[execution]
+	steps    timerheap.Heap[batchServer]
 	expired  []*timerheap.Timer[execution]
 	free     []*execution
 	output   []byte
@@ -45,6 +46,8 @@ type device struct {
 	hungAt       protocol.Time // the start of fault.Hang
 	// suspended holds the executions whose timers expired during a hang.
 	suspended []*execution
+	// batchServer, unless nil, is the executor instead of the device.
+	batchServer *batchServer
 }
 
 type execution struct {
@@ -53,11 +56,13 @@ type execution struct {
 	job    *core.Job
 	id     []byte
 	timer  timerheap.Timer[execution]
+	batch  *batchState // nil without Config.Batching
 
 	start, decodeStart, end protocol.Time
 	firstToken              time.Duration
 	healthyService          time.Duration
 	generated               int // tokens of each choice
+	promptTokens            uint32
 	cancelled               bool
 }
 
@@ -70,18 +75,28 @@ func New(config Config, host *core.Host, recorder executionlog.Recorder) *Simula
 func (s *Simulator) AddWorker(registration protocol.Registration) *core.Worker {
 	added := &device{simulator: s, speed: newSpeedModel(&s.config, registration.Name),
 		modelJSON: executionlog.AppendJSONString(nil, registration.Model)}
-	added.worker = s.host.AddWorker(registration, added)
+	var executor core.Executor = added
+	if s.config.Batching.Profile != "" {
+		added.batchServer = newBatchServer(added, int(registration.Slots))
+		executor = added.batchServer
+	}
+	added.worker = s.host.AddWorker(registration, executor)
 	s.devices = append(s.devices, added)
 	return added.worker
 }
 
 // GetNextDeadline returns when Advance next has work, or timerheap.Never.
-func (s *Simulator) GetNextDeadline() protocol.Time { return s.timers.GetNextDeadline() }
+func (s *Simulator) GetNextDeadline() protocol.Time {
+	return min(s.timers.GetNextDeadline(), s.steps.GetNextDeadline())
+}
 
 // Advance emits the tokens and completes the jobs that are due. After maxAdvanceBytes, the others stay due.
 func (s *Simulator) Advance(now protocol.Time) {
 	s.prefetchExpired(now)
 	s.advanceBytes = 0
+	for s.steps.GetNextDeadline() <= now && s.advanceBytes < maxAdvanceBytes {
+		s.steps.PopExpired(now).handleStepBoundary(now)
+	}
 	for e := s.timers.PopExpired(now); e != nil; e = s.timers.PopExpired(now) {
 		if e.device.fault.Hang {
 			e.device.suspended = append(e.device.suspended, e)
@@ -89,7 +104,7 @@ func (s *Simulator) Advance(now protocol.Time) {
 		}
 		e.device.lastProgress = now
 		if e.isStreaming() {
-			s.emitTokens(now, e)
+			s.emitTokens(now, e, e.countDueTokens(now))
 		}
 		if now >= e.end {
 			s.completeExecution(now, e)
@@ -127,42 +142,52 @@ func (s *Simulator) prefetchExpired(now protocol.Time) {
 // Start implements core.Executor.
 func (d *device) Start(now protocol.Time, job *core.Job, body []byte) {
 	prefetch.Value(d)
-	s := d.simulator
-	e := s.newExecution(d, job)
-	var user string
-	e.request, user = parseRequest(job, body)
-	e.start = now
-	e.decodeStart = now
-	e.end = now
+	load := float64(d.running) / float64(max(d.worker.Slots-1, 1))
+	e, _ := d.beginExecution(now, job, body)
 	if e.invalid == "" {
-		factor := d.speed.drawFactor(now, float64(d.running)/float64(max(d.worker.Slots-1, 1)))
+		factor := d.speed.drawFactor(now, load)
 		prefill := factor * d.speed.prefillCost * float64(e.getTokens().Prompt)
 		total := prefill + factor*d.speed.decodeCost*float64(e.outputTokens*e.choices)/float64(job.SlotCount)
 		slowdown := max(d.fault.Slowdown, 1)
 		e.healthyService = toDuration(total)
 		e.decodeStart, e.end = now.Add(toDuration(prefill*slowdown)), now.Add(toDuration(total*slowdown))
 	}
+	d.simulator.scheduleExecution(now, e)
+}
+
+// beginExecution parses the request, occupies its slots and records its start. The execution ends at now.
+func (d *device) beginExecution(now protocol.Time, job *core.Job, body []byte) (e *execution, fields bodyFields) {
+	s := d.simulator
+	e = s.newExecution(d, job)
+	e.request, fields = parseRequest(job, body)
+	e.promptTokens = max(job.Size.PromptTokens, 1)
+	e.start, e.decodeStart, e.end = now, now, now
 	d.running += job.SlotCount
 	if d.running == job.SlotCount {
 		d.lastProgress = now
 	}
 	if s.recorder != nil {
-		s.recorder.RecordStart(executionlog.Start{Worker: d.worker.Name, Slots: d.worker.Slots, Execution: e.id, User: user,
-			Shard: job.Shard, Ticket: job.Ticket, Time: now})
+		s.recorder.RecordStart(executionlog.Start{Worker: d.worker.Name, Slots: d.worker.Slots, Execution: e.id,
+			User: fields.user, Shard: job.Shard, Ticket: job.Ticket, Time: now})
 	}
-	s.scheduleExecution(now, e)
+	return e, fields
 }
 
 // Cancel implements core.Executor. Output stops at once. The slot stays occupied
 // for the worker's CancelDelay or, if that is negative, for the whole service time.
 func (d *device) Cancel(now protocol.Time, job *core.Job) {
 	e := job.Execution.(*execution)
-	e.cancelled = true
-	job.IgnoresCancel = job.RunsToItsEnd()
-	if d.worker.CancelDelay >= 0 && !job.IgnoresCancel {
+	if e.markCancelled() {
 		e.end = min(e.end, now.Add(d.worker.CancelDelay))
 	}
 	d.simulator.scheduleExecution(now, e)
+}
+
+// markCancelled stops the output, and reports whether the worker can stop the execution before its end.
+func (e *execution) markCancelled() (canStop bool) {
+	e.cancelled = true
+	e.job.IgnoresCancel = e.job.RunsToItsEnd()
+	return e.device.worker.CancelDelay >= 0 && !e.job.IgnoresCancel
 }
 
 // CountTokens implements core.Executor.
@@ -201,7 +226,7 @@ func (e *execution) isStreaming() bool {
 }
 
 func (e *execution) getTokens() core.Tokens {
-	return core.Tokens{Prompt: max(e.job.Size.PromptTokens, 1), Completion: uint32(e.generated * e.choices)}
+	return core.Tokens{Prompt: e.promptTokens, Completion: uint32(e.generated * e.choices)}
 }
 
 // getTokenTime returns when the token with that number, from 1, is generated.
@@ -220,11 +245,18 @@ func (s *Simulator) scheduleExecution(now protocol.Time, e *execution) {
 	s.timers.Schedule(&e.timer, next)
 }
 
-func (s *Simulator) emitTokens(now protocol.Time, e *execution) {
-	from := e.generated
-	for e.generated < e.outputTokens && e.getTokenTime(e.generated+1) <= now {
-		e.generated++
+func (e *execution) countDueTokens(now protocol.Time) int {
+	count := e.generated
+	for count < e.outputTokens && e.getTokenTime(count+1) <= now {
+		count++
 	}
+	return count
+}
+
+// emitTokens sends the events up to the token with the number generated.
+func (s *Simulator) emitTokens(now protocol.Time, e *execution, generated int) {
+	from := e.generated
+	e.generated = generated
 	if from == 0 {
 		e.firstToken = now.Sub(e.start)
 	}
@@ -253,12 +285,18 @@ func (s *Simulator) completeExecution(now protocol.Time, e *execution) {
 		}
 	}
 	completion.Tokens = e.getTokens()
-	if e.hasVisibleTokens() {
+	if e.hasVisibleTokens() && e.batch != nil {
+		completion.FirstToken = e.batch.firstToken
+	} else if e.hasVisibleTokens() {
 		completion.FirstToken = e.getTokenTime(1).Sub(e.start)
 	}
 	if s.recorder != nil {
-		s.recorder.RecordEnd(executionlog.End{Worker: e.device.worker.Name, Execution: e.id, Time: now, State: state,
-			Tokens: completion.Tokens, FirstToken: e.firstToken, HealthyService: e.healthyService})
+		end := executionlog.End{Worker: e.device.worker.Name, Execution: e.id, Time: now, State: state,
+			Tokens: completion.Tokens, FirstToken: e.firstToken, HealthyService: e.healthyService}
+		if e.batch != nil {
+			end.CachedTokens, end.HealthyFirstToken = uint32(e.batch.countCachedTokens()), e.batch.healthyFirstToken
+		}
+		s.recorder.RecordEnd(end)
 	}
 	// Emit may have cancelled the job, which schedules its timer again.
 	s.timers.Cancel(&e.timer)

@@ -242,8 +242,17 @@ func FuzzRequestYieldsValidJSON(f *testing.F) {
 		f.Add(uint8(index), seed)
 		f.Add(uint8(2), seed)
 	}
+	for endpoint := range uint8(3) {
+		f.Add(3+endpoint, `{"prompt":["a b",[1,2]],"input":["a",""],"n":2,"stream":true,"metadata":{"output_tokens":"3"}}`)
+		f.Add(3+endpoint, `{"messages":[{"role":"user","content":[{"text":"a"},{}],"tool_calls":[]}],"prompt":[],"input":[]}`)
+	}
 	f.Fuzz(func(t *testing.T, endpoint uint8, body string) {
-		simulated := newFixture(exactConfig, 0)
+		config := exactConfig
+		if endpoint/3%2 == 1 {
+			config = newBatchingConfig()
+			config.Batching.MemoryTokens = 512
+		}
+		simulated := newFixture(config, 0)
 		result := simulated.runRequest(protocol.Endpoint(endpoint%3), body)
 		require.Len(t, simulated.Results, 1)
 		require.True(t, simulated.Streams[1] != "" || json.Valid(result.Body))

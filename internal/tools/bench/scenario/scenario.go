@@ -37,6 +37,7 @@ type Cluster struct {
 	Slots             int           `yaml:"slots"`
 	CapacityRPS       int           `yaml:"capacity_rps"`
 	ServiceTimeMs     float64       `yaml:"service_time_ms"`
+	Batching          string        `yaml:"batching"`
 	QueueTimeout      time.Duration `yaml:"queue_timeout"`
 	// RequiresBackend says that the workers must forward to a model server, whose URL the command line gives.
 	RequiresBackend bool `yaml:"requires_backend"`

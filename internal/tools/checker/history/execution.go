@@ -20,7 +20,9 @@ type Execution struct {
 	Ticket uint64
 	// FirstToken is the time from Start to the first token. HealthyService is what the whole
 	// request needs on a healthy worker.
-	FirstToken, HealthyService     uint32
+	FirstToken, HealthyService uint32
+	// HealthyFirstToken is the part of HealthyService before the first token, or 0 if the worker does not say.
+	HealthyFirstToken              uint32
 	PromptTokens, CompletionTokens uint32
 	// Node indexes Run.Workers. ReadExecutions leaves it to the caller.
 	Node  uint16
@@ -75,6 +77,7 @@ func ReadExecutions(source io.Reader, run RunID, visit func(*HostedExecution)) (
 			execution.CompletionTokens = record.completionTokens
 			execution.FirstToken = ClampDuration(record.firstToken)
 			execution.HealthyService = ClampDuration(record.healthyService)
+			execution.HealthyFirstToken = ClampDuration(record.healthyFirstToken)
 			visit(execution)
 		case record.event == "end":
 			return tornCount, fmt.Errorf(
@@ -109,6 +112,7 @@ type executionRecord struct {
 	time, firstToken, healthyService              int64
 	promptTokens, completionTokens                uint32
 	slots                                         int
+	healthyFirstToken                             int64
 }
 
 func parseExecutionRecord(line []byte) (record executionRecord) {
@@ -134,6 +138,8 @@ func parseExecutionRecord(line []byte) (record executionRecord) {
 			record.firstToken = parseInteger(value)
 		case "healthy_service_us":
 			record.healthyService = parseInteger(value)
+		case "healthy_first_token_us":
+			record.healthyFirstToken = parseInteger(value)
 		case "prompt_tokens":
 			record.promptTokens = uint32(parseInteger(value))
 		case "completion_tokens":
