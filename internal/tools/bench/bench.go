@@ -122,7 +122,7 @@ func (b *Bench) startCluster(ctx context.Context, s *scenario.Scenario) (*devclu
 		Workers: shape.Workers, WorkersPerProcess: shape.WorkersPerProcess,
 		Slots: shape.Slots, CapacityRPS: shape.CapacityRPS, ServiceTimeMS: shape.ServiceTimeMs, Backend: b.Backend,
 		AllowSharedCache: b.AllowSharedCache, Batching: shape.Batching,
-		ExtraArguments:   shape.Arguments, ExtraEnvironment: shape.Environment, ExecutionLogs: true, Warnings: b.Progress,
+		ExtraArguments: shape.Arguments, ExtraEnvironment: shape.Environment, ExecutionLogs: true, Warnings: b.Progress,
 	}
 	if err := b.tuneOversubscribedCluster(ctx, &options); err != nil {
 		return nil, err

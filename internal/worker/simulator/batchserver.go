@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/base/prefetch"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/worker/core"
 	"github.com/floorguard/floorguard/internal/worker/simulator/batching"
@@ -161,7 +162,9 @@ func (b *batchServer) handleStepBoundary(now protocol.Time) {
 func (b *batchServer) finishStep(now protocol.Time) {
 	stepEnd := b.nextStart
 	b.advanced = b.advanced[:0]
-	for _, sequence := range b.engine.FinishStep() {
+	sequences := b.engine.FinishStep()
+	prefetchSequences(sequences)
+	for _, sequence := range sequences {
 		if e := sequence.Owner.(*execution); !e.batch.isAdvanced {
 			e.batch.isAdvanced = true
 			b.advanced = append(b.advanced, e)
@@ -182,6 +185,26 @@ func (b *batchServer) finishStep(now protocol.Time) {
 		if isFinished {
 			b.endExecution(now, e)
 		}
+	}
+}
+
+// prefetchSequences loads what finishStep reads, one pointer further in each pass.
+func prefetchSequences(sequences []*batching.Sequence) {
+	const eventBytes = 192 // about one token's event
+	for _, sequence := range sequences {
+		prefetch.Value(sequence.Owner.(*execution))
+	}
+	for _, sequence := range sequences {
+		e := sequence.Owner.(*execution)
+		prefetch.Value(e.batch)
+		prefetch.Value(e.job)
+		prefetch.Slice(e.id)
+	}
+	for _, sequence := range sequences {
+		sequence.Owner.(*execution).job.PrefetchStream()
+	}
+	for _, sequence := range sequences {
+		sequence.Owner.(*execution).job.PrefetchStreamEnd(eventBytes)
 	}
 }
 

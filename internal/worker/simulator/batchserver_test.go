@@ -203,12 +203,13 @@ func (c *resultCollector) Send(_ protocol.Frame, message codec.Codable) {
 	}
 }
 
-// BenchmarkBatchingFleet keeps 50 streams open on each of 2,000 workers, with the host's work but without sockets.
-// An iteration is a second of virtual time, so "cores" is the CPU that real time needs. Use -benchtime 10x.
+// BenchmarkBatchingFleet keeps 50 requests open on each of 2,000 workers, with the host's work but without sockets.
+// An iteration is a second of virtual time, so "cores" is the CPU that real time needs. Use -benchtime 4x.
 func BenchmarkBatchingFleet(b *testing.B) {
 	const workerCount, streamsPerWorker, promptTokens = 2000, 50, 1024
-	for _, profile := range []string{"8b-h100", "70b-4xh100"} {
-		b.Run(profile, func(b *testing.B) {
+	for _, name := range []string{"8b-h100/stream", "8b-h100/unary", "70b-4xh100/stream"} {
+		profile, mode, _ := strings.Cut(name, "/")
+		b.Run(name, func(b *testing.B) {
 			config, collector := NewDefaultConfig(), &resultCollector{}
 			config.Batching.Profile = profile
 			limits := core.NewDefaultLimits()
@@ -217,8 +218,8 @@ func BenchmarkBatchingFleet(b *testing.B) {
 			simulator := New(config, host, nil)
 			var now protocol.Time
 			dispatch := workertest.NewDispatch(0, 0, "")
-			dispatch.Stream = true
-			head, tail, _ := strings.Cut(buildChat("word", promptTokens, `"stream":true`), "word")
+			dispatch.Stream = mode == "stream"
+			head, tail, _ := strings.Cut(buildChat("word", promptTokens, fmt.Sprintf(`"stream":%t`, dispatch.Stream)), "word")
 			// A handle is its worker's index modulo workerCount.
 			startStream := func(workerIndex uint64) {
 				dispatch.Ticket++
@@ -253,7 +254,7 @@ func BenchmarkBatchingFleet(b *testing.B) {
 					collector.handles = collector.handles[:0]
 				}
 			}
-			for range 6 {
+			for dispatch.Ticket < 3*workerCount*streamsPerWorker { // The warm-up replaces each request twice.
 				runSecond()
 			}
 			collector.tokenCount = 0

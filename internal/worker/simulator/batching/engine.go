@@ -7,6 +7,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/floorguard/floorguard/internal/base/prefetch"
 )
 
 // Sequence is one generation. The driver sets the exported fields before Engine.AddSequence.
@@ -111,6 +113,9 @@ func (e *Engine) StartStep() time.Duration {
 
 // FinishStep returns the sequences that generated a token in the step. The slice is valid until the next call.
 func (e *Engine) FinishStep() []*Sequence {
+	for _, sequence := range e.running {
+		prefetch.Value(sequence)
+	}
 	clear(e.advanced)
 	e.advanced = e.advanced[:0]
 	e.running = slices.DeleteFunc(e.running, func(sequence *Sequence) bool {
