@@ -46,7 +46,7 @@ type Period struct {
 	From *time.Time `json:"from"`
 	To   *time.Time `json:"to"`
 	// Final is set if no ticket in the range is open, and every log that was read from a directory extends past it.
-	// It is never set together with LostData.
+	// It is never set together with LostData, or for a To that is over decisionDelay ahead of cluster time.
 	Final       bool  `json:"final"`
 	OpenTickets int64 `json:"open_tickets"`
 	// LostData is set if a restore may have lost decisions or outcomes of the range.
@@ -102,6 +102,10 @@ func (s *scan) describePeriod(ctx context.Context, query Query, openCount int64)
 	period := Period{Final: openCount == 0 && !lostData, OpenTickets: openCount, LostData: lostData}
 	// A control log that ends early can lack a shard, or a tenant's move to one.
 	if control := s.log.control; mayContinue(control.segments) && control.lastTime <= s.to+decisionDelay {
+		period.Final = false
+	}
+	// Cluster time can lag UTC, so a range that has ended by the caller's clock may still gain tickets.
+	if !query.To.IsZero() && s.log.control.lastTime < s.to-decisionDelay {
 		period.Final = false
 	}
 	for _, shard := range s.shards {
