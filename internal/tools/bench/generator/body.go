@@ -46,9 +46,9 @@ func interpretObject(object gjson.Result, attempt *history.Attempt) (isStatusObj
 			attempt.Completion = history.HashID(value.Get("id").Str)
 		case "usage":
 			if value.IsObject() {
-				attempt.PromptTokens = uint32(value.Get("prompt_tokens").Uint())
-				attempt.CompletionTokens = uint32(value.Get("completion_tokens").Uint())
-				attempt.CachedTokens = uint32(value.Get("prompt_tokens_details.cached_tokens").Uint())
+				attempt.PromptTokens = findCount(value.Raw, `"prompt_tokens"`)
+				attempt.CompletionTokens = findCount(value.Raw, `"completion_tokens"`)
+				attempt.CachedTokens = findCount(value.Raw, `"cached_tokens"`)
 			}
 		case "error":
 			if value.IsObject() {
@@ -72,6 +72,19 @@ func interpretObject(object gjson.Result, attempt *history.Attempt) (isStatusObj
 		return true
 	})
 	return isStatusObject
+}
+
+// findCount returns the value of a field of a usage object, in which each name is unique at any depth, or 0.
+func findCount(usage, quotedName string) (count uint32) {
+	_, value, _ := strings.Cut(usage, quotedName)
+	for _, character := range []byte(value) {
+		if '0' <= character && character <= '9' {
+			count = 10*count + uint32(character-'0')
+		} else if character != ':' && character > ' ' {
+			break
+		}
+	}
+	return count
 }
 
 // cutLastFrame returns the data of the last complete data frame of an event stream, and what precedes that frame.
@@ -104,22 +117,58 @@ func interpretStream(events []byte, attempt *history.Attempt) {
 	}
 }
 
+// The parts of a compact frame that has text and nothing after its choices.
+var (
+	plainTokenStart  = []byte(`data: {"id":"`)
+	plainTokenMarker = []byte(`"delta":{"content":"`)
+	plainTokenEnd    = []byte(`"finish_reason":null}]}` + "\n\n")
+)
+
+// appendBody adds received bytes to the body. It only notes a plain token frame that follows another token, since
+// interpretStream would read the same from either. Most of a stream is then neither copied nor parsed.
+func (r *response) appendBody(data []byte) {
+	for r.endsWithToken && r.scannedBytes == len(r.body) {
+		length := bytes.IndexByte(data, '\n') + len(frameEnd)
+		if length > len(data) || !isPlainToken(data[:length]) {
+			break
+		}
+		data, r.hasSkippedToken = data[length:], true
+	}
+	r.body = append(r.body, data...)
+}
+
+func isPlainToken(frame []byte) bool {
+	choices, hasEnd := bytes.CutSuffix(frame, plainTokenEnd)
+	if !hasEnd || !bytes.HasPrefix(frame, plainTokenStart) {
+		return false
+	}
+	// A search from the last brace is short. Text with a brace takes the general path.
+	start := bytes.LastIndexByte(choices, '{') - len(`"delta":`)
+	text, hasMarker := bytes.CutPrefix(choices[max(start, 0):], plainTokenMarker)
+	return hasMarker && len(text) > 0 && text[0] != '"'
+}
+
 // maxRetainedBytes is the size of an event stream's body beyond which consumeFrames shortens it.
 const maxRetainedBytes = 1 << 10
 
 // consumeFrames reports whether the body's new whole frames have a token. It drops frames that precede the last two
 // data frames, which are all that interpretStream reads.
 func (r *response) consumeFrames() (hasToken bool) {
-	end := r.scannedBytes
+	hasToken, r.hasSkippedToken = r.hasSkippedToken, false
+	end, lastStart := r.scannedBytes, r.scannedBytes
 	for {
 		length := bytes.Index(r.body[end:], frameEnd)
 		if length < 0 {
 			break
 		}
-		end += length + len(frameEnd)
+		lastStart, end = end, end+length+len(frameEnd)
 	}
-	hasToken = containsToken(r.body[r.scannedBytes:end])
-	if end > r.scannedBytes && end > maxRetainedBytes {
+	if end == r.scannedBytes {
+		return hasToken
+	}
+	r.endsWithToken = containsToken(r.body[lastStart:end])
+	hasToken = hasToken || r.endsWithToken || containsToken(r.body[r.scannedBytes:lastStart])
+	if end > maxRetainedBytes {
 		dropped, _ := cutLastFrame(r.body[:end])
 		dropped, _ = cutLastFrame(dropped)
 		r.body, end = r.body[:copy(r.body, r.body[len(dropped):])], end-len(dropped)

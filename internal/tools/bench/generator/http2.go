@@ -11,6 +11,7 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
+	"github.com/floorguard/floorguard/internal/base/prefetch"
 	"github.com/floorguard/floorguard/internal/tools/checker/history"
 )
 
@@ -156,10 +157,20 @@ func (s *session) encodeHead(head string) []byte {
 		if name, value, _ := strings.Cut(line, ": "); name == "" {
 			writeField(":authority", value)
 		} else {
-			writeField(strings.ToLower(name), value)
+			writeField(getLowercaseName(name), value)
 		}
 	}
 	return s.head.Bytes()
+}
+
+// getLowercaseName is strings.ToLower, without its allocation for the headers of most requests.
+func getLowercaseName(name string) string {
+	for _, lowercase := range [...]string{"authorization", "idempotency-key", "content-type", "content-length"} {
+		if len(name) == len(lowercase) && strings.EqualFold(name, lowercase) {
+			return lowercase
+		}
+	}
+	return strings.ToLower(name)
 }
 
 // upload sends as much of a body as the windows allow, and reports whether none is left.
@@ -297,10 +308,14 @@ func (g *generator) handleData(s *session, current *stream, frame *http2.DataFra
 	}
 	if current == nil {
 		return nil
-	} else if current.response == nil || len(current.response.body) > maxBodyBytes {
+	}
+	// With thousands of streams neither is in the processor's cache, so the loads must overlap.
+	prefetch.Value(current.exchange)
+	prefetch.Value(current.response)
+	if current.response == nil || len(current.response.body) > maxBodyBytes {
 		return errMalformedResponse
 	}
-	current.response.body = append(current.response.body, frame.Data()...)
+	current.response.appendBody(frame.Data())
 	g.recordTokens(current.exchange, current.response)
 	if frame.StreamEnded() {
 		g.completeStream(s, current)

@@ -49,6 +49,8 @@ type response struct {
 	remaining int
 	// scannedBytes is the length of the whole frames of an event stream's body that consumeFrames has seen.
 	scannedBytes int
+	// endsWithToken says that the last of them has a token, and hasSkippedToken that appendBody has omitted one since.
+	endsWithToken, hasSkippedToken bool
 	// lastTokenTick is the generator's tickTime at the last token.
 	lastTokenTick int64
 	// unparsed holds the start of an incomplete head or line.
@@ -72,7 +74,8 @@ func (r *response) feed(data []byte) error {
 	for len(data) > 0 {
 		if r.state == stateData {
 			count := min(len(data), r.remaining)
-			r.body, data = append(r.body, data[:count]...), data[count:]
+			r.appendBody(data[:count])
+			data = data[count:]
 			r.remaining -= count
 			if r.remaining == 0 && r.chunked {
 				r.state = stateChunkEnd
@@ -138,17 +141,15 @@ func (r *response) parseHead(head []byte) error {
 	}
 	r.status, r.remaining = uint16(status), -1
 	var lowercase [32]byte
-	for _, head, _ = bytes.Cut(head, lineEnd); len(head) > 0; {
-		var line []byte
-		line, head, _ = bytes.Cut(head, lineEnd)
-		name, value, _ := bytes.Cut(line, []byte(":"))
-		if len(name) > len(lowercase) {
+	for line := range bytes.Lines(head) {
+		length := 0
+		for ; length < min(len(line), len(lowercase)) && line[length] != ':'; length++ {
+			lowercase[length] = line[length] | 0x20
+		}
+		if length == len(line) || line[length] != ':' {
 			continue
 		}
-		for index, character := range name {
-			lowercase[index] = character | 0x20
-		}
-		if err := r.parseHeader(lowercase[:len(name)], viewString(bytes.TrimSpace(value))); err != nil {
+		if err := r.parseHeader(lowercase[:length], strings.TrimSpace(viewString(line[length+1:]))); err != nil {
 			return errMalformedResponse
 		}
 	}

@@ -16,6 +16,7 @@ import (
 const (
 	ticketHeaders = "floorguard-TICKET: 0-1\r\nFloorguard-Class:assured\r\nFloorguard-Window: 17\r\n"
 	tokenFrame    = `data: {"id":"c1","choices":[{"delta":{"content":"a"}}]}` + "\n\n"
+	plainFrame    = `data: {"id":"c1","choices":[{"delta":{"content":"a"},"finish_reason":null}]}` + "\n\n"
 	usageFrame    = `data: {"id":"c1","choices":[],"usage":{"prompt_tokens":3,"completion_tokens":4}}` + "\n\n"
 )
 
@@ -106,7 +107,12 @@ var responseTests = map[string]struct {
 		state: history.StateCompleted,
 		code:  history.CodeResultExpired,
 	},
-	"quiet stream": {text: formatStream(tokenFrame)},
+	"plain stream": {
+		text:  formatStream(plainFrame, plainFrame, plainFrame+plainFrame+usageFrame, "data: [DONE]\n\n"),
+		state: history.StateCompleted,
+	},
+	"token after the end": {text: formatStream(plainFrame, plainFrame, "data: [DONE]\n\n", plainFrame)},
+	"quiet stream":        {text: formatStream(tokenFrame)},
 }
 
 func TestResponsesReadTheSameInAnyPieces(t *testing.T) {
@@ -159,14 +165,26 @@ func TestOnlyGeneratedTextIsAToken(t *testing.T) {
 }
 
 func TestStreamIsTimedAndNotBuffered(t *testing.T) {
-	g, e, r := &generator{created: time.Now()}, new(exchange), &response{isEvents: true}
-	for index := range 10_000 {
-		g.tickTime = int64(1 + index/2)
-		r.body = append(r.body, tokenFrame...)
+	emptyFrame := strings.Replace(plainFrame, `"a"`, `""`, 1)
+	for frame, expectedGapCount := range map[string]int64{tokenFrame: 5000, plainFrame: 5000, emptyFrame: 0} {
+		g, e, r := &generator{created: time.Now(), tickTime: 1}, new(exchange), &response{isEvents: true}
+		r.appendBody([]byte(tokenFrame))
 		g.recordTokens(e, r)
+		for index := range 10_000 {
+			g.tickTime = int64(2 + index/2)
+			r.appendBody([]byte(frame))
+			g.recordTokens(e, r)
+		}
+		assert.LessOrEqual(t, cap(r.body), 2*maxRetainedBytes)
+		assert.Equal(t, expectedGapCount, g.progress.TokenGaps.GetCount())
 	}
-	assert.LessOrEqual(t, cap(r.body), 2*maxRetainedBytes)
-	assert.Equal(t, int64(5000-1), g.progress.TokenGaps.GetCount())
+}
+
+func TestFindCountReadsOnlyTheNamedField(t *testing.T) {
+	const usage = `{"prompt_tokens_details":{"cached_tokens":null},"completion_tokens" : 41,` + "\n" + `"prompt_tokens":3}`
+	for name, expected := range map[string]uint32{"prompt_tokens": 3, "completion_tokens": 41, "cached_tokens": 0, "x": 0} {
+		assert.Equal(t, expected, findCount(usage, `"`+name+`"`), name)
+	}
 }
 
 func FuzzResponse(f *testing.F) {

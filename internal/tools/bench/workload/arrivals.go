@@ -18,16 +18,16 @@ type arrivals struct {
 	trace  []traceRow
 	// row is the position of the latest arrival in the endlessly repeated trace.
 	row int
-	// phase is the index of the current phase, and rate the tenant's rate in it.
-	phase int
-	rate  float64
+	// phase is the index of the current phase, seconds its length, and rate the tenant's rate in it.
+	phase         int
+	seconds, rate float64
 	// phaseStart is in seconds from the run's start; spent is the sum of the gaps since then.
 	phaseStart, spent float64
 }
 
 func newArrivals(tenant scenario.Tenant, phases []scenario.Phase, trace []traceRow, random *rand.Rand) *arrivals {
 	a := &arrivals{tenant: tenant, phases: phases, trace: trace, random: random}
-	a.rate = tenant.RateRPS * phases[0].GetMultiplier(tenant.Group.Name)
+	a.enterPhase(0)
 	if len(trace) > 0 {
 		a.row = random.IntN(len(trace))
 	}
@@ -38,23 +38,26 @@ func newArrivals(tenant scenario.Tenant, phases []scenario.Phase, trace []traceR
 	return a
 }
 
-// advance returns the next arrival in microseconds from the run's start, or false after the last phase.
-func (a *arrivals) advance() (int64, bool) {
-	a.spent += a.drawGap()
-	a.row++
-	for a.phase < len(a.phases) {
-		seconds := a.phases[a.phase].Duration.Seconds()
-		if a.spent < a.rate*seconds {
-			return a.packIntoBurst(int64((a.phaseStart + a.getPhaseOffset(seconds)) * float64(history.Second))), true
-		}
-		a.spent -= a.rate * seconds
-		a.phaseStart += seconds
-		a.phase++
-		if a.phase < len(a.phases) {
-			a.rate = a.tenant.RateRPS * a.phases[a.phase].GetMultiplier(a.tenant.Group.Name)
+// advance passes count arrivals. It returns the last in microseconds from the run's start, or false after the last phase.
+func (a *arrivals) advance(count int) (int64, bool) {
+	for range count {
+		a.spent += a.drawGap()
+		a.row++
+		for a.spent >= a.rate*a.seconds {
+			if a.phase+1 == len(a.phases) {
+				return 0, false
+			}
+			a.spent -= a.rate * a.seconds
+			a.phaseStart += a.seconds
+			a.enterPhase(a.phase + 1)
 		}
 	}
-	return 0, false
+	return a.packIntoBurst(int64((a.phaseStart + a.getPhaseOffset(a.seconds)) * float64(history.Second))), true
+}
+
+func (a *arrivals) enterPhase(index int) {
+	a.phase, a.seconds = index, a.phases[index].Duration.Seconds()
+	a.rate = a.tenant.RateRPS * a.phases[index].GetMultiplier(a.tenant.Group.Name)
 }
 
 // getPhaseOffset returns the seconds from the start of the current phase, of that length, to the latest arrival.
@@ -105,7 +108,12 @@ func drawGamma(random *rand.Rand, shape float64) float64 {
 		x := random.NormFloat64()
 		v := 1 + x/math.Sqrt(9*d)
 		v = v * v * v
-		if v > 0 && -random.ExpFloat64() < x*x/2+d-d*v+d*math.Log(v) {
+		if v <= 0 {
+			continue
+		}
+		// The first test implies the method's squeeze, exp(-e) < 1-squeeze, and mostly saves the logarithm.
+		e, squeeze := random.ExpFloat64(), 0.0331*x*x*x*x
+		if e*(1-squeeze) > squeeze || -e < x*x/2+d-d*v+d*math.Log(v) {
 			return d * v
 		}
 	}

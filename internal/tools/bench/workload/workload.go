@@ -156,9 +156,7 @@ func NewSchedule(s *scenario.Scenario, generator, generatorCount, gatewayCount i
 }
 
 func (t *tenantStream) skipArrivals(count int) (more bool) {
-	for range count {
-		t.next, more = t.advance()
-	}
+	t.next, more = t.advance(count)
 	return more
 }
 

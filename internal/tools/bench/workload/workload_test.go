@@ -278,3 +278,16 @@ func FuzzParseTrace(f *testing.F) {
 		require.EqualValues(t, len(rows), getTraceTime(rows, float64(len(rows))))
 	})
 }
+
+// BenchmarkSchedule times one request of one of 20 generators, each of which draws the arrivals of all.
+func BenchmarkSchedule(b *testing.B) {
+	s, err := scenario.Load("../../../../scenarios/corvane.yaml", "")
+	require.NoError(b, err)
+	schedule := new(Schedule)
+	for b.Loop() {
+		if _, more := schedule.Next(); !more {
+			schedule, err = NewSchedule(s, 0, 20, 64)
+			require.NoError(b, err)
+		}
+	}
+}
