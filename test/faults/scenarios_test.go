@@ -40,6 +40,10 @@ func TestCapacityAtAndBelowTheFloors(t *testing.T) {
 	runScenario(t, "capacity").assertAnswered("503 capacity_shortfall")
 }
 
+func TestShortfallOfOneModelSparesTheOther(t *testing.T) {
+	runScenario(t, "two-models").assertAnswered("503 capacity_shortfall")
+}
+
 func TestOverloadDuringFailovers(t *testing.T) {
 	runScenario(t, "overload-failover").assertAnswered("429 overloaded")
 }

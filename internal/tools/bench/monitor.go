@@ -102,11 +102,12 @@ func (m *monitor) sampleShortfall(ctx context.Context) {
 			break
 		}
 		start := time.Now()
-		addSample := func(source string, shortfall int) {
+		addSample := func(source, model string, shortfall int) {
 			m.shortfalls = append(
 				m.shortfalls,
 				history.ShortfallSample{
 					Source:       source,
+					Model:        model,
 					Start:        start.UnixMicro(),
 					End:          time.Now().UnixMicro(),
 					ShortfallRPS: shortfall,
@@ -117,25 +118,32 @@ func (m *monitor) sampleShortfall(ctx context.Context) {
 		if err != nil {
 			continue
 		}
-		addSample("status", int(findModel(status, m.run.Model).ShortfallRPS))
+		models := m.run.ListModels()
+		for _, model := range models {
+			addSample("status", model, int(findModel(status, m.run.GetModelName(model)).ShortfallRPS))
+		}
 		leader := m.cluster.FindNode(status.Control.Leader)
 		if leader == nil {
 			continue
 		}
 		// A guard whose catalog has become stale since the status omits the metric.
 		if families, err := scrapeMetrics(ctx, leader.OpsURL); err == nil && families["floorguard_shortfall_rps"] != nil {
-			shortfall := 0.0
-			for _, metric := range families["floorguard_shortfall_rps"].GetMetric() {
-				if !slices.ContainsFunc(
-					metric.GetLabel(),
-					func(label *dto.LabelPair) bool { return label.GetName() == "model" && label.GetValue() != m.run.Model },
-				) {
-					shortfall += metric.GetGauge().GetValue()
-				}
+			for _, model := range models {
+				addSample("metrics", model, int(sumGauges(families["floorguard_shortfall_rps"], m.run.GetModelName(model))))
 			}
-			addSample("metrics", int(shortfall))
 		}
 	}
+}
+
+// sumGauges omits the gauges that are labelled with another model.
+func sumGauges(family *dto.MetricFamily, model string) (sum float64) {
+	isOtherModel := func(label *dto.LabelPair) bool { return label.GetName() == "model" && label.GetValue() != model }
+	for _, metric := range family.GetMetric() {
+		if !slices.ContainsFunc(metric.GetLabel(), isOtherModel) {
+			sum += metric.GetGauge().GetValue()
+		}
+	}
+	return sum
 }
 
 // sampleNodes reads every node's metrics at each phase boundary and every cpuInterval between.

@@ -107,10 +107,11 @@ func (b *Bench) findExecutionLogs(run *history.Run) map[int]string {
 
 // makeAuditQuery selects all records that can be the run's.
 func makeAuditQuery(run *history.Run) audit.Query {
-	return audit.Query{
-		From:  time.UnixMicro(run.Start).Add(-run.Limits.ClockTolerance).Truncate(time.Second),
-		Model: run.Model,
+	query := audit.Query{From: time.UnixMicro(run.Start).Add(-run.Limits.ClockTolerance).Truncate(time.Second)}
+	if models := run.ListModels(); len(models) == 1 {
+		query.Model = run.GetModelName(models[0])
 	}
+	return query
 }
 
 // selectReplayGuard returns the guard that hosts the most shards, and so reads the least over the network.

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -90,7 +91,7 @@ func makeTenantsFile(s *scenario.Scenario) config.TenantsFile {
 		if tenant.FloorRPS > 0 {
 			entry.Contracts = []config.Contract{
 				{
-					Model:      s.Model,
+					Model:      cmp.Or(tenant.Model, s.Model),
 					FloorRPS:   uint32(tenant.FloorRPS),
 					DeadlineMS: uint32(tenant.DeadlineMs),
 					Burst:      uint32(tenant.Burst),
@@ -222,8 +223,7 @@ func listVoters(group admin.GroupStatus) (names []string) {
 	return names
 }
 
-// describeRun takes the workers' declarations from status, and checks that the model has no
-// capacity and no floors beyond those that the checker will know of.
+// describeRun takes the workers' declarations from status, and checks each model's.
 func describeRun(s *scenario.Scenario, cluster *clusterfile.File, status *admin.Status) (*history.Run, error) {
 	run := &history.Run{
 		Version:  history.FormatVersion,
@@ -254,48 +254,80 @@ func describeRun(s *scenario.Scenario, cluster *clusterfile.File, status *admin.
 	for _, contract := range status.Contracts {
 		shards[contract.Tenant] = contract.Shard
 	}
-	var floorSum, capacity uint64
 	for _, tenant := range s.ListTenants() {
 		tenant.Shard = shards[tenant.Name]
 		tenant.SendsKeyless = tenant.Group.Shares.Keyless > 0
 		if s.MovesTenant(tenant.Name) {
 			tenant.Shard = len(run.ShardVoters) // It depends on several shards, so the checker counts any shard's outage.
 		}
-		run.Tenants, floorSum = append(run.Tenants, tenant.Tenant), floorSum+uint64(tenant.FloorRPS)
+		run.Tenants = append(run.Tenants, tenant.Tenant)
 	}
-	workers := make(map[string]admin.WorkerStatus)
-	for _, worker := range status.Workers {
-		if worker.Model == s.Model {
-			workers[worker.Name] = worker
+	if status.Stale {
+		return nil, errors.New("the cluster has no majority")
+	}
+	run.Workers = describeWorkers(run, cluster, status)
+	for _, model := range run.ListModels() {
+		if err := checkModelStatus(run, model, status); err != nil {
+			return nil, err
 		}
 	}
+	return run, nil
+}
+
+// describeWorkers gives no capacity to the workers of a model that no tenant of the run uses.
+func describeWorkers(run *history.Run, cluster *clusterfile.File, status *admin.Status) (nodes []history.WorkerNode) {
+	workers := make(map[string]admin.WorkerStatus)
+	for _, worker := range status.Workers {
+		workers[worker.Name] = worker
+	}
+	models := run.ListModels()
 	for _, node := range cluster.ListNodes(pki.RoleWorker) {
 		process := history.WorkerNode{Name: node.Name, Workers: len(node.Workers)}
 		for _, name := range node.Workers {
-			process.CapacityRPS += int(workers[name].CapacityRPS)
-			process.Slots += int(workers[name].Slots)
+			for _, model := range models {
+				if worker := workers[name]; worker.Model == run.GetModelName(model) {
+					process.Model = model
+					process.CapacityRPS += int(worker.CapacityRPS)
+					process.Slots += int(worker.Slots)
+				}
+			}
 		}
-		run.Workers, capacity = append(run.Workers, process), capacity+uint64(process.CapacityRPS)
+		nodes = append(nodes, process)
 	}
-	switch model := findModel(status, s.Model); {
-	case status.Stale:
-		return nil, errors.New("the cluster has no majority")
-	case capacity == 0 || model.LiveCapacityRPS != capacity:
-		return nil, fmt.Errorf(
+	return nodes
+}
+
+// checkModelStatus checks that a model has no capacity and no floors beyond those that the checker will know of.
+func checkModelStatus(run *history.Run, model string, status *admin.Status) error {
+	var floorSum, capacity uint64
+	for _, tenant := range run.Tenants {
+		if tenant.Model == model {
+			floorSum += uint64(tenant.FloorRPS)
+		}
+	}
+	for _, process := range run.Workers {
+		if process.Model == model {
+			capacity += uint64(process.CapacityRPS)
+		}
+	}
+	name := run.GetModelName(model)
+	switch reported := findModel(status, name); {
+	case capacity == 0 || reported.LiveCapacityRPS != capacity:
+		return fmt.Errorf(
 			"model %q has a live capacity of %d requests/s, but the cluster file's workers declare %d: "+
 				"list every worker, and start them all",
-			s.Model,
-			model.LiveCapacityRPS,
+			name,
+			reported.LiveCapacityRPS,
 			capacity,
 		)
-	case model.FloorSumRPS != floorSum:
-		return nil, fmt.Errorf(
+	case reported.FloorSumRPS != floorSum:
+		return fmt.Errorf(
 			"the floors of model %q sum to %d, but the scenario's sum to %d: "+
 				"remove the other contracts, or add them to the scenario",
-			s.Model,
-			model.FloorSumRPS,
+			name,
+			reported.FloorSumRPS,
 			floorSum,
 		)
 	}
-	return run, nil
+	return nil
 }

@@ -11,6 +11,11 @@ import (
 // it, every execution was admitted, and the bill has the worker's token counts.
 func (t *aggregate) checkAudit(r *request) {
 	t.checkCompletionsRan(r)
+	for _, execution := range r.executions {
+		if model := t.run.Workers[execution.Node].Model; model != t.run.Tenants[r.key.Tenant].Model {
+			t.reportRequest(ruleAuditMismatch, r, "a worker of model %q ran it", t.run.GetModelName(model))
+		}
+	}
 	if !t.hasAudit {
 		return
 	}

@@ -28,6 +28,8 @@ type runData struct {
 	run           *history.Run
 	observations  history.Observations
 	timeline      *timeline
+	// modelTimelines, by history.Tenant.Model, count only that model's floors, capacity and slots.
+	modelTimelines map[string]*timeline
 	// usage and replay are nil if the run has no such file.
 	replay        *history.Replay
 	usage         *history.Usage
@@ -66,7 +68,9 @@ func checkInPartitions(ctx context.Context, directory string, partitionBits int)
 	}
 	report = newReport(e.run)
 	total.checkWindows(report)
-	total.checkCapacityHistory()
+	for model := range e.modelTimelines {
+		total.checkCapacityHistory(model)
+	}
 	total.checkUsage()
 	total.checkReplay()
 	total.checkDeadlines(report)
@@ -121,6 +125,7 @@ func readRunData(directory string) (*runData, error) {
 	}
 	slices.SortStableFunc(all.Faults, func(a, b history.Fault) int { return cmp.Compare(a.Start, b.Start) })
 	e.timeline = newTimeline(run, all.Faults)
+	e.modelTimelines = newModelTimelines(run, all.Faults)
 	for name, value := range map[string]any{history.UsageFile: &e.usage, history.ReplayFile: &e.replay} {
 		if err := history.ReadJSON(filepath.Join(directory, name), value); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err

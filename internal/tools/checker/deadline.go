@@ -197,7 +197,8 @@ func markConforming(tenant history.Tenant, samples []deadlineSample, tolerance i
 // A contract is within its slot share while its work fits a bucket that fills at the share and holds one second of it.
 func (t *aggregate) classifySamples(tenant history.Tenant, samples []deadlineSample) {
 	slices.SortFunc(samples, compareSamples)
-	share := float64(tenant.FloorRPS) * float64(t.timeline.slots) / float64(t.timeline.capacity) * float64(history.Second)
+	line := t.modelTimelines[tenant.Model]
+	share := float64(tenant.FloorRPS) * float64(line.slots) / float64(line.capacity) * float64(history.Second)
 	markConforming(tenant, samples, t.run.Limits.ClockTolerance.Microseconds())
 	work := tokenBucket{rate: share, depth: share}
 	var second int64
@@ -206,11 +207,11 @@ func (t *aggregate) classifySamples(tenant history.Tenant, samples []deadlineSam
 		sample := &samples[index]
 		if sample.arrival/history.Second != second {
 			second = sample.arrival / history.Second
-			lower, _ := t.timeline.getCapacityBounds(
+			lower, _ := line.getCapacityBounds(
 				second*history.Second,
 				(second+1)*history.Second+int64(tenant.DeadlineMs)*1000,
 			)
-			thinHeadroom = 4*lower < 5*t.timeline.floorSum
+			thinHeadroom = 4*lower < 5*line.floorSum
 		}
 		work.refill(sample.arrival)
 		work.level = max(work.level-float64(sample.work), -work.depth)

@@ -284,8 +284,9 @@ func (f *fixture) writeAudit(output io.Writer, usage []history.TenantUsage) {
 	for _, c := range f.capacities {
 		_, _ = fmt.Fprintf(
 			output,
-			`{"type":"capacity","time":%q,"model":"sim","live_capacity_rps":%d,"reserved_rps":%d,"shortfall_rps":%d}`+"\n",
+			`{"type":"capacity","time":%q,"model":%q,"live_capacity_rps":%d,"reserved_rps":%d,"shortfall_rps":%d}`+"\n",
 			formatTime(c.Time),
+			f.run.GetModelName(c.Model),
 			c.LiveRPS,
 			c.ReservedRPS,
 			c.ShortfallRPS,

@@ -126,6 +126,17 @@ func newTimeline(run *history.Run, faults []history.Fault) *timeline {
 	return t
 }
 
+func newModelTimelines(run *history.Run, faults []history.Fault) map[string]*timeline {
+	timelines := make(map[string]*timeline)
+	for _, model := range run.ListModels() {
+		own := *run
+		own.Tenants = slices.DeleteFunc(slices.Clone(run.Tenants), func(t history.Tenant) bool { return t.Model != model })
+		own.Workers = slices.DeleteFunc(slices.Clone(run.Workers), func(w history.WorkerNode) bool { return w.Model != model })
+		timelines[model] = newTimeline(&own, faults)
+	}
+	return timelines
+}
+
 // findMajorityLosses returns the periods in which too many of the named guards are down for a group of
 // voterCount. One can only begin with an outage, and lasts until enough of those in progress have ended.
 func findMajorityLosses(guards map[string]outages, names []string, voterCount int) (losses outages) {

@@ -114,10 +114,14 @@ func (t *aggregate) checkWindowHeader(r *request, attempt *history.Attempt) {
 
 // checkWindows compares each contract's windows against the capacity that the faults left (P1, P2, P3).
 func (t *aggregate) checkWindows(report *Report) {
-	bestEffortAdmitted := make(map[uint32]int)
+	type modelWindow struct {
+		model  string
+		window uint32
+	}
+	bestEffortAdmitted := make(map[modelWindow]int)
 	for key, counts := range t.windows {
-		if t.run.Tenants[key.tenant].FloorRPS == 0 {
-			bestEffortAdmitted[key.window] += counts.bestEffort
+		if tenant := &t.run.Tenants[key.tenant]; tenant.FloorRPS == 0 {
+			bestEffortAdmitted[modelWindow{tenant.Model, key.window}] += counts.bestEffort
 		}
 	}
 	keys := slices.SortedFunc(maps.Keys(t.windows), func(a, b windowKey) int {
@@ -129,10 +133,10 @@ func (t *aggregate) checkWindows(report *Report) {
 		if tenant.FloorRPS == 0 {
 			continue
 		}
-		start := int64(key.window) * history.Second
-		lower, upper := t.timeline.getCapacityBounds(start-tolerance, start+history.Second+tolerance)
-		guaranteed, _ := t.timeline.getReservation(tenant.FloorRPS, lower)
-		_, allowed := t.timeline.getReservation(tenant.FloorRPS, upper)
+		line, start := t.modelTimelines[tenant.Model], int64(key.window)*history.Second
+		lower, upper := line.getCapacityBounds(start-tolerance, start+history.Second+tolerance)
+		guaranteed, _ := line.getReservation(tenant.FloorRPS, lower)
+		_, allowed := line.getReservation(tenant.FloorRPS, upper)
 		admitted := counts.assured + counts.unknown
 		offered := admitted + counts.bestEffort + counts.refused
 		reportWindow := func(rule rule, count int, detail string) {
@@ -155,12 +159,12 @@ func (t *aggregate) checkWindows(report *Report) {
 		if counts.assured-counts.superseded > allowed {
 			reportWindow(ruleReservationExceeded, 1, "more assured admissions than the reservation")
 		}
-		if t.timeline.lacksMajority(&tenant, start-tolerance, start+history.Second+tolerance) {
+		if line.lacksMajority(&tenant, start-tolerance, start+history.Second+tolerance) {
 			report.Exclusions.WindowsWithoutMajority++
 			continue
 		}
 		missed := min(offered, guaranteed) - admitted
-		if lower >= t.timeline.floorSum {
+		if lower >= line.floorSum {
 			t.checked["P1"]++
 			if missed > 0 {
 				reportWindow(ruleFloorMissed, 1, "fewer assured admissions than min(offered, floor)")
@@ -180,15 +184,15 @@ func (t *aggregate) checkWindows(report *Report) {
 		if counts.overloaded > max(0, offered-tenant.FloorRPS) {
 			reportWindow(ruleUnreportedShortfall, 1, "an in-floor request got overloaded instead of capacity_shortfall")
 		}
-		if upper < t.timeline.floorSum && counts.shortfall > 0 && bestEffortAdmitted[key.window] > 0 {
+		if upper < line.floorSum && counts.shortfall > 0 && bestEffortAdmitted[modelWindow{tenant.Model, key.window}] > 0 {
 			reportWindow(ruleBestEffortNotShed, 1, "in-floor requests were refused while tenants with no contract were admitted")
 		}
 	}
 }
 
-// checkCapacityHistory verifies what the audit log, status and metrics said about capacity (P2, P3).
-func (t *aggregate) checkCapacityHistory() {
-	line, tolerance := t.timeline, t.run.Limits.ClockTolerance.Microseconds()
+// checkCapacityHistory verifies what the audit log, status and metrics said about a model's capacity (P2, P3).
+func (t *aggregate) checkCapacityHistory(model string) {
+	line, tolerance := t.modelTimelines[model], t.run.Limits.ClockTolerance.Microseconds()
 	checkReading := func(source string, start, end int64, shortfall int) {
 		if line.noControl.overlaps(start-reportBound, end) {
 			return
@@ -220,12 +224,15 @@ func (t *aggregate) checkCapacityHistory() {
 		}
 	}
 	for _, sample := range t.observations.Shortfalls {
-		checkReading(sample.Source, sample.Start, sample.End, sample.ShortfallRPS)
+		if sample.Model == model {
+			checkReading(sample.Source, sample.Start, sample.End, sample.ShortfallRPS)
+		}
 	}
 	if !t.hasAudit {
 		return
 	}
-	for _, record := range t.capacities {
+	capacities := slices.DeleteFunc(slices.Clone(t.capacities), func(c history.Capacity) bool { return c.Model != model })
+	for _, record := range capacities {
 		if record.ReservedRPS > record.LiveRPS {
 			t.reportViolation(
 				ruleOverReserved,
@@ -241,7 +248,7 @@ func (t *aggregate) checkCapacityHistory() {
 		}
 	}
 	// A record holds until the next one, so the log is also read at a fixed interval.
-	current, remaining := history.Capacity{LiveRPS: line.capacity}, t.capacities
+	current, remaining := history.Capacity{LiveRPS: line.capacity}, capacities
 	for at := t.run.Start; at < t.run.GetEnd(); at += history.Second / 10 {
 		for len(remaining) > 0 && remaining[0].Time <= at {
 			current, remaining = remaining[0], remaining[1:]

@@ -99,9 +99,11 @@ type generator struct {
 	// isBatching says that the workers have a prefix cache, and choose the length of an output.
 	isBatching bool
 
-	quotedModel, output, body []byte
-	lookupWait                string
-	input                     [64 << 10]byte
+	// quotedModels is indexed like Run.Tenants.
+	quotedModels [][]byte
+	output, body []byte
+	lookupWait   string
+	input        [64 << 10]byte
 }
 
 // Run offers the load from Run.Start on, and returns once every attempt has ended or the drain
@@ -109,13 +111,16 @@ type generator struct {
 func Run(ctx context.Context, config Config) (err error) {
 	client := config.Scenario.Client
 	g := &generator{
-		config: config, created: time.Now(),
+		config: config, created: time.Now(), isBatching: config.Scenario.Cluster.Batching != "",
 		random:        rand.New(rand.NewPCG(config.Scenario.Seed, uint64(config.Index)<<32|1<<31)),
 		drainDeadline: config.Run.GetEnd() + client.Drain.Microseconds(),
 		lookupWait:    fmt.Sprintf("%dms", min(maxLookupWait, client.Timeout/2).Milliseconds()),
 	}
-	if g.quotedModel, err = json.Marshal(config.Run.Model); err != nil {
-		return err
+	g.quotedModels = make([][]byte, len(config.Run.Tenants))
+	for index, tenant := range config.Run.Tenants {
+		if g.quotedModels[index], err = json.Marshal(config.Run.GetModelName(tenant.Model)); err != nil {
+			return err
+		}
 	}
 	for _, gatewayURL := range config.GatewayURLs {
 		p, err := newPool(gatewayURL)

@@ -63,7 +63,7 @@ func (g *generator) encodeRequest(e *exchange) []byte {
 }
 
 func (g *generator) appendBody(b []byte, call *call, changed bool) []byte {
-	b = append(append(b, `{"model":`...), g.quotedModel...)
+	b = append(append(b, `{"model":`...), g.quotedModels[call.Tenant]...)
 	b = g.config.Run.ID.AppendUser(append(b, `,"user":"`...), call.Key)
 	maxTokens := call.OutputTokens
 	if g.isBatching {

@@ -14,7 +14,7 @@ import (
 
 // The sizes are fixed so that a scenario offers every release the same work. A gateway counts a token for each word.
 func TestBodyHasOnePromptTokenForFourBytes(t *testing.T) {
-	g := &generator{quotedModel: []byte(`"sim"`)}
+	g := &generator{quotedModels: [][]byte{[]byte(`"sim"`)}}
 	g.config.Run = new(history.Run)
 	for _, test := range []struct{ promptTokens, paddingBytes, bodyBytes, wordCount int }{
 		{56, 0, 335, 83},
@@ -32,7 +32,7 @@ func TestBodyHasOnePromptTokenForFourBytes(t *testing.T) {
 }
 
 func TestPromptsShareExactlyTheirCommonBlocks(t *testing.T) {
-	g := &generator{quotedModel: []byte(`"sim"`), isBatching: true}
+	g := &generator{quotedModels: [][]byte{[]byte(`"sim"`)}, isBatching: true}
 	g.config.Run = new(history.Run)
 	var number uint64
 	listWords := func(repetition int, blockIDs ...uint64) []string {

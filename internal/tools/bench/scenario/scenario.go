@@ -88,7 +88,9 @@ type Client struct {
 // Group is a set of tenants with the same kind of traffic. FloorRPS and RateRPS are sums over the
 // group, split by a Zipf law.
 type Group struct {
-	Name       string  `yaml:"name"`
+	Name string `yaml:"name"`
+	// Model is empty for Scenario.Model.
+	Model      string  `yaml:"model"`
 	Count      int     `yaml:"count"`
 	Zipf       float64 `yaml:"zipf"`
 	FloorRPS   int     `yaml:"floor_rps"`
@@ -219,6 +221,9 @@ func Load(path, traceFile string) (*Scenario, error) {
 	for index := range s.Groups {
 		group := &s.Groups[index]
 		group.fillDefaults()
+		if group.Model == s.Model {
+			group.Model = ""
+		}
 		if trace := group.Trace; trace != nil && cmp.Or(traceFile, trace.File) != "" {
 			if !filepath.IsAbs(trace.File) {
 				trace.File = filepath.Join(filepath.Dir(path), trace.File)

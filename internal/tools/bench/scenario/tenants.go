@@ -44,7 +44,7 @@ func (g *Group) listTenants() []Tenant {
 	var cumulativeWeight float64
 	assignedFloor := 0
 	for index, weight := range GetZipfWeights(g.Count, g.Zipf) {
-		tenant := Tenant{Tenant: history.Tenant{Name: g.Name}, Group: g, RateRPS: g.RateRPS * weight}
+		tenant := Tenant{Tenant: history.Tenant{Name: g.Name, Model: g.Model}, Group: g, RateRPS: g.RateRPS * weight}
 		if g.Count > 1 {
 			tenant.Name = fmt.Sprintf("%s-%d", g.Name, index+1)
 		}

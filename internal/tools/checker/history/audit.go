@@ -47,8 +47,9 @@ type AuditEvent struct {
 	Assured, Conforming, Billed bool
 }
 
-// Capacity is a capacity record of the run's model.
+// Capacity is a capacity record of one of the run's models.
 type Capacity struct {
+	Model                              string
 	Time                               int64
 	LiveRPS, ReservedRPS, ShortfallRPS int
 }
@@ -58,12 +59,16 @@ type AuditParser struct {
 	run     *Run
 	tenants map[string]uint16
 	nodes   map[string]uint16
+	// models maps a name to its value of Tenant.Model.
+	models map[string]string
 }
 
 // NewAuditParser returns a parser for the run's records.
 func NewAuditParser(run *Run) *AuditParser {
 	parser := &AuditParser{run: run, tenants: make(map[string]uint16), nodes: make(map[string]uint16)}
+	parser.models = make(map[string]string)
 	for index, tenant := range run.Tenants {
+		parser.models[run.GetModelName(tenant.Model)] = tenant.Model
 		parser.tenants[tenant.Name] = uint16(index)
 	}
 	for index, node := range run.Workers {
@@ -132,7 +137,8 @@ func (p *AuditParser) Parse(line string) (AuditEvent, Capacity, error) {
 		)
 	}
 	event.Time, capacity.Time = parsedTime.UnixMicro(), parsedTime.UnixMicro()
-	var ownRequest, ownTenant bool
+	var ownRequest, ownTenant, ownModel bool
+	capacity.Model, ownModel = p.models[model]
 	event.Request, ownRequest = p.run.ID.ParseRequestID(requestID)
 	event.Tenant, ownTenant = p.tenants[tenant]
 	if !ownRequest && ownTenant && p.run.Tenants[event.Tenant].SendsKeyless && requestID != "" {
@@ -142,7 +148,7 @@ func (p *AuditParser) Parse(line string) (AuditEvent, Capacity, error) {
 		}
 	}
 	switch {
-	case recordType == "capacity" && model == p.run.Model:
+	case recordType == "capacity" && ownModel:
 		event.Type = AuditCapacity
 	case recordType == "credit" && ownTenant:
 		event.Type = AuditCredit

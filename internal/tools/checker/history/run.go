@@ -4,10 +4,12 @@
 package history
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 )
 
@@ -31,7 +33,8 @@ type Run struct {
 	Version  int    `json:"version"`
 	ID       RunID  `json:"id"`
 	Scenario string `json:"scenario"`
-	Model    string `json:"model"`
+	// Model is that of every Tenant, WorkerNode, Capacity and ShortfallSample whose own Model is empty.
+	Model string `json:"model"`
 	// Start is a whole second.
 	Start  int64   `json:"start_us"`
 	Phases []Phase `json:"phases"`
@@ -61,6 +64,7 @@ type Phase struct {
 // Tenant is a tenant and, if FloorRPS is positive, its contract.
 type Tenant struct {
 	Name       string `json:"name"`
+	Model      string `json:"model,omitempty"`
 	FloorRPS   int    `json:"floor_rps,omitempty"`
 	DeadlineMs int    `json:"deadline_ms,omitempty"`
 	// Burst is the token bucket's depth, or 0 for the contract default.
@@ -74,6 +78,7 @@ type Tenant struct {
 // WorkerNode is one worker process. CapacityRPS and Slots are sums over the workers that it hosts.
 type WorkerNode struct {
 	Name        string `json:"name"`
+	Model       string `json:"model,omitempty"`
 	Workers     int    `json:"workers"`
 	CapacityRPS int    `json:"capacity_rps"`
 	Slots       int    `json:"slots"`
@@ -88,6 +93,20 @@ type Limits struct {
 	// MaxLag bounds the 99th percentile of the delay between a scheduled and an actual send.
 	MaxLag time.Duration `json:"max_lag_ns" yaml:"max_lag"`
 }
+
+// ListModels returns the distinct values of Tenant.Model.
+func (r *Run) ListModels() []string {
+	var models []string
+	for _, tenant := range r.Tenants {
+		if !slices.Contains(models, tenant.Model) {
+			models = append(models, tenant.Model)
+		}
+	}
+	return models
+}
+
+// GetModelName returns the name that the API has for a value of Tenant.Model.
+func (r *Run) GetModelName(model string) string { return cmp.Or(model, r.Model) }
 
 // GetEnd returns the end of the last phase.
 func (r *Run) GetEnd() int64 {
@@ -157,6 +176,7 @@ type Fault struct {
 // ShortfallSample is the shortfall that status or a guard's metrics showed at some time between Start and End.
 type ShortfallSample struct {
 	Source       string `json:"source"`
+	Model        string `json:"model,omitempty"`
 	Start        int64  `json:"start_us"`
 	End          int64  `json:"end_us"`
 	ShortfallRPS int    `json:"shortfall_rps"`
