@@ -26,6 +26,22 @@ reading, so the tick stays at 0.5 ms. The raw sleep gained nothing measurable in
 Eight generators together, against four mock processes at a load average of 40 to 47 from other work, offered 150,000 to 186,000 requests/s on 4.7
 to 5.4 cores, but lagged by up to 540 ms, and a mock ran out of descriptors. That shows the cost, not a valid 180,000 requests/s run.
 
+## A second profile
+
+A tenth of `corvane.yaml` (18,000 requests/s, one generator, 8 gateways) with its cluster on 4 cores, beside other work. Over HTTP/1.1 the kernel had 68% of the
+samples, and `sendto` 46%, over half of that for the receiver. Kept: no copy or parse of a stream's plain token frames, one search for each usage count, a one-pass head
+parser, and no time or logarithm for most arrivals that belong to other generators. The first 300,000 requests of 86 scenarios' schedules hash the same as before.
+
+| CPU µs a request, alternated | Before | After |
+|---|---|---|
+| HTTP/1.1 | 25.5, 24.7 (void: it lagged), 24.2 | 23.3, 25.0, 23.8 |
+| HTTP/2 | 22.0, 21.9, 21.9 | 20.7, 19.5, 19.6 |
+| 2,800 streams of 150 tokens, HTTP/2 | 367, 351, 328 | 225, 228, 234 |
+| `BenchmarkSchedule`, one of 20 generators (one run) | 1.9 | 1.4 |
+
+The gain over HTTP/1.1 is within the noise. Twice the peak needs about 8.6 cores over HTTP/1.1 and 7.2 over HTTP/2, extrapolated; it was not run.
+HPACK's encoder is 18% of the HTTP/2 profile. Literal fields would remove that, but would also make the gateway's decoding cheaper, and so change the load.
+
 ## Starvation on a saturated machine
 
 The kernel shares cores evenly among runnable threads, and a generator is one thread beside 76 node processes. With `corvane-20k.yaml`, one run each, all beside

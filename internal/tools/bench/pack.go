@@ -18,6 +18,7 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/audit"
 	"github.com/floorguard/floorguard/internal/storage/audit/remote"
+	"github.com/floorguard/floorguard/internal/storage/wal"
 	"github.com/floorguard/floorguard/internal/tools/checker"
 	"github.com/floorguard/floorguard/internal/tools/checker/history"
 )
@@ -238,7 +239,9 @@ type shardSource struct {
 
 func (s shardSource) ListSegments(ctx context.Context, group uint32) ([]audit.Segment, error) {
 	if group != protocol.ControlGroup && group != s.shard.Group() {
-		return []audit.Segment{}, nil
+		// A listing without segments would mean that no source has the log.
+		readNothing := func(context.Context) ([]wal.Entry, error) { return nil, nil }
+		return []audit.Segment{{FirstIndex: 1, Read: readNothing, ReadFirst: readNothing}}, nil
 	}
 	return s.Source.ListSegments(ctx, group)
 }

@@ -121,7 +121,11 @@ func (x *keylessIndex) addPartition(partition records) {
 
 // joinByTime pairs the events of each request with the submission that was sent nearest to its arrival. In order of
 // arrival, each request may take any submission that an earlier one could, so no choice leaves a later one without.
-func (x *keylessIndex) joinByTime(requests [][]history.AuditEvent, batch *recordBatch[history.AuditEvent], t *aggregate) {
+func (x *keylessIndex) joinByTime(
+	requests [][]history.AuditEvent,
+	batch *recordBatch[history.AuditEvent],
+	t *aggregate,
+) {
 	tolerance := t.run.Limits.ClockTolerance.Microseconds()
 	for _, events := range requests {
 		slices.SortFunc(events, compareArrivals)

@@ -62,13 +62,16 @@ var keylessHistories = map[string]struct {
 	"an unseen refusal below the floor": {[]string{"P1 floor_missed"}, func(f *fixture, _ *records) {
 		loseResponse(f.makeKeyless(f.addRefusal(acme, getTime(5.9), history.CodeOverloaded)), history.FailureDisconnect)
 	}},
-	"an unseen ticket that never ran exceeds the floor": {[]string{"P3 reservation_exceeded"}, func(f *fixture, r *records) {
-		f.killGateway(r)
-		removeExecution(r, history.CodeGatewayLost)
-		for index := range 10 {
-			f.addCompletion(acme, getTime(5.1+0.05*float64(index)), true)
-		}
-	}},
+	"an unseen ticket that never ran exceeds the floor": {
+		[]string{"P3 reservation_exceeded"},
+		func(f *fixture, r *records) {
+			f.killGateway(r)
+			removeExecution(r, history.CodeGatewayLost)
+			for index := range 10 {
+				f.addCompletion(acme, getTime(5.1+0.05*float64(index)), true)
+			}
+		},
+	},
 	"a dead gateway's completion is credited": {nil, func(f *fixture, r *records) {
 		f.killGateway(r)
 		addCredit(r)

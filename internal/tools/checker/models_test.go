@@ -37,7 +37,10 @@ func TestEachModelHasItsOwnCapacity(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture()
 			f.run.Tenants[hobby] = history.Tenant{Name: "hobby", Model: "other", FloorRPS: 100, DeadlineMs: 300}
-			f.run.Workers = append(f.run.Workers, history.WorkerNode{Name: "worker-3", Model: "other", CapacityRPS: 200, Slots: 8})
+			f.run.Workers = append(
+				f.run.Workers,
+				history.WorkerNode{Name: "worker-3", Model: "other", CapacityRPS: 200, Slots: 8},
+			)
 			f.addCompletion(acme, getTime(0.5), true)
 			test.build(f)
 			assert.Equal(t, test.expected, listViolations(f.check(t)))

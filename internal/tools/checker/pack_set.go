@@ -142,8 +142,10 @@ func (s *packSet) addBlock(block storedBlock) {
 }
 
 func (l *blockLocation) isValid() bool {
-	return slices.Contains([]string{attemptKind.name, executionKind.name, eventKind.name, keylessEventKind.name}, l.Kind) &&
-		0 < l.RecordCount && l.RecordCount <= blockRecords && 0 < l.Size && l.Size <= maxBlockBytes
+	kinds := []string{attemptKind.name, executionKind.name, eventKind.name, keylessEventKind.name}
+	return slices.Contains(kinds, l.Kind) &&
+		0 < l.RecordCount && l.RecordCount <= blockRecords && 0 < l.Size &&
+		l.Size <= maxBlockBytes
 }
 
 func (s *packSet) addSources(index *packIndex) error {

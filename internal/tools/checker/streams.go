@@ -85,7 +85,11 @@ func (t *aggregate) getStreamFigures(index int) *StreamFigures {
 		return nil
 	}
 	return &StreamFigures{
-		Concurrent:   float64(phase.counts[countStreamMicroseconds]) / float64(int64(t.run.Phases[index].Seconds)*history.Second),
+		Concurrent: float64(
+			phase.counts[countStreamMicroseconds],
+		) / float64(
+			int64(t.run.Phases[index].Seconds)*history.Second,
+		),
 		TokenGapMs:   Percentiles{gaps.GetQuantile(0.5), gaps.GetQuantile(0.99), gaps.GetQuantile(0.999)},
 		LongestGapMs: gaps.GetQuantile(1),
 		Assured:      phase.assuredStreams.getFigures(),

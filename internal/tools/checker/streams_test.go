@@ -30,8 +30,14 @@ func TestReportHasTheFiguresOfStreams(t *testing.T) {
 	report := f.check(t)
 
 	assert.Equal(t, &StreamFigures{
-		Concurrent: 0.42, TokenGapMs: Percentiles{20, 21, 21}, LongestGapMs: 700,
-		Assured:    StreamClassFigures{Started: 3, AddedFirstTokenMs: Percentiles{4, 4, 4}, TokensPerSecond: TokenRates{50, 5, 5}},
+		Concurrent:   0.42,
+		TokenGapMs:   Percentiles{20, 21, 21},
+		LongestGapMs: 700,
+		Assured: StreamClassFigures{
+			Started:           3,
+			AddedFirstTokenMs: Percentiles{4, 4, 4},
+			TokensPerSecond:   TokenRates{50, 5, 5},
+		},
 		BestEffort: StreamClassFigures{Started: 1, Cut: 1, AddedFirstTokenMs: Percentiles{4, 4, 4}},
 	}, report.Phases[0].Streams)
 	assert.Nil(t, report.Phases[1].Streams)

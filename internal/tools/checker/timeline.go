@@ -131,7 +131,10 @@ func newModelTimelines(run *history.Run, faults []history.Fault) map[string]*tim
 	for _, model := range run.ListModels() {
 		own := *run
 		own.Tenants = slices.DeleteFunc(slices.Clone(run.Tenants), func(t history.Tenant) bool { return t.Model != model })
-		own.Workers = slices.DeleteFunc(slices.Clone(run.Workers), func(w history.WorkerNode) bool { return w.Model != model })
+		own.Workers = slices.DeleteFunc(
+			slices.Clone(run.Workers),
+			func(w history.WorkerNode) bool { return w.Model != model },
+		)
 		timelines[model] = newTimeline(&own, faults)
 	}
 	return timelines

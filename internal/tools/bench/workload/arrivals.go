@@ -38,7 +38,8 @@ func newArrivals(tenant scenario.Tenant, phases []scenario.Phase, trace []traceR
 	return a
 }
 
-// advance passes count arrivals. It returns the last in microseconds from the run's start, or false after the last phase.
+// advance passes count arrivals. It returns the last one's time in microseconds from the run's start, or false after
+// the last phase.
 func (a *arrivals) advance(count int) (int64, bool) {
 	for range count {
 		a.spent += a.drawGap()
