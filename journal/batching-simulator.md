@@ -87,7 +87,7 @@ On this trace, blocks of 512 tokens lose nothing and need a 32nd of the index en
 The first guess was that one timer for each step would make the streams nearly free. But the first profile (8B, 14.3 cores, a shorter warm-up) had 62% in `Host.Emit`, which appends each event to a retained buffer,
 and 12% in the engine. Prefetching hides some of its cache misses. The rest needs a worker that does not retain whole streams. A larger `--chunk-interval` makes fewer calls; that was not measured.
 
-The model adds about 900 lines, without tests.
+The model adds about 1,100 lines, without tests.
 
 ## Not modelled
 

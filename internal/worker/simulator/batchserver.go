@@ -74,7 +74,9 @@ func (b *batchServer) addSequences(e *execution, fields *bodyFields, body []byte
 		e.promptTokens += uint32(prompt.Tokens)
 		longestPrompt = max(longestPrompt, prompt.Tokens)
 	}
-	if e.job.Endpoint == protocol.EndpointEmbeddings {
+	if e.choices%len(prompts) != 0 { // parseRequest counts differently only in malformed JSON.
+		e.invalid = "the list of prompts or inputs is not valid JSON"
+	} else if e.job.Endpoint == protocol.EndpointEmbeddings {
 		e.checkContext(longestPrompt+1, b.config.GetMaxTokens())
 	} else {
 		e.chooseOutputLength(&b.simulator.config, fields, body, longestPrompt, b.config.GetMaxTokens())
