@@ -42,6 +42,9 @@ parser, and no time or logarithm for most arrivals that belong to other generato
 The gain over HTTP/1.1 is within the noise. Twice the peak needs about 8.6 cores over HTTP/1.1 and 7.2 over HTTP/2, extrapolated; it was not run.
 HPACK's encoder is 18% of the HTTP/2 profile. Literal fields would remove that, but would also make the gateway's decoding cheaper, and so change the load.
 
+The prompts of `trace.prefixes` were checked on one worker, where placement cannot matter: with Mooncake's conversations at 1/32 of their size, 31% of the prompt tokens
+were cached in the second 30 s. On the 64 workers of `conversations.yaml` it was 4.4%.
+
 ## Starvation on a saturated machine
 
 The kernel shares cores evenly among runnable threads, and a generator is one thread beside 76 node processes. With `corvane-20k.yaml`, one run each, all beside
