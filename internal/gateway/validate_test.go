@@ -112,7 +112,7 @@ func FuzzIdempotencyKey(f *testing.F) {
 
 func TestGeneratedIDCarriesClusterTime(t *testing.T) {
 	const window = protocol.Window(1_800_000_000)
-	embedded, _ := requestid.ParseEmbeddedWindow(appendGeneratedID(nil, window.Start()+999_999))
+	embedded := requestid.ParseEmbeddedWindow(appendGeneratedID(nil, window.Start()+999_999))
 	require.Equal(t, window, embedded)
 }
 

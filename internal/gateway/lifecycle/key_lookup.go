@@ -49,7 +49,7 @@ func (r *Request) newKeyQuery() protocol.Query {
 		Handle:         r.Attempt.Handle,
 		Kind:           protocol.QueryLookup,
 		Key:            r.getKey(),
-		EmbeddedWindow: requestid.GetIndexedWindow(&r.Attempt),
+		EmbeddedWindow: requestid.GetAttemptWindow(&r.Attempt),
 		OwnerSequence:  r.Attempt.Redirect.Sequence,
 	}
 }

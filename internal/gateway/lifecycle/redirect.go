@@ -29,7 +29,7 @@ func (m *Machine) findFirstSession(request *Request) *session {
 	if owners == nil {
 		return request.countingSession
 	}
-	window, embedded := catalog.NoWindow, requestid.GetIndexedWindow(&request.Attempt)
+	window, embedded := catalog.NoWindow, requestid.GetAttemptWindow(&request.Attempt)
 	if request.Kind == KindExecute {
 		window = request.Attempt.Arrival.Window()
 	}

@@ -17,7 +17,7 @@ func (r *Request) newRedirectQuery() protocol.RedirectQuery {
 	query := protocol.RedirectQuery{
 		Handle:         r.Attempt.Handle,
 		Key:            r.getKey(),
-		EmbeddedWindow: requestid.GetIndexedWindow(&r.Attempt),
+		EmbeddedWindow: requestid.GetAttemptWindow(&r.Attempt),
 		Redirect:       r.Attempt.Redirect,
 	}
 	if r.Kind == KindExecute && r.lookup != lookupPending {

@@ -112,7 +112,7 @@ func (b *Batch) Prepare(current *catalog.Catalog) {
 			}
 			if b.needsLookup(attempt) {
 				keyed.lookup = int32(len(b.Keys))
-				addLookup(keyed.key, requestid.GetIndexedWindow(attempt))
+				addLookup(keyed.key, requestid.GetAttemptWindow(attempt))
 			}
 			if !current.Ownerships.IsFormerOwner(attempt.Tenant, request.Shard) {
 				keyed.proposal = int32(len(b.Features))

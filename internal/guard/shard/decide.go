@@ -56,7 +56,7 @@ func (d *decider) mayHaveRunOnUnmergedShard(attempt *protocol.Attempt, prior adm
 	if len(current.UnmergedShards) == 0 || attempt.GeneratedID || isRequestIDTaken(prior) {
 		return false
 	}
-	embedded := requestid.GetIndexedWindow(attempt)
+	embedded := requestid.GetAttemptWindow(attempt)
 	return current.MayUnmergedShardHaveRequestID(attempt.Tenant, embedded, d.step.now) &&
 		d.ledger.FindAttemptRoute(attempt, embedded).IsLocal
 }

@@ -9,16 +9,12 @@ import (
 )
 
 func TestKeyInTheFormOfAULIDCarriesATimeUnlessItIsOpaque(t *testing.T) {
-	for key, isIndexed := range map[string]bool{
+	for key, hasTime := range map[string]bool{
 		"01QZK7WX3M9TVB2HGRD5NJ8YSP": true, // 26 random base-32 characters
+		"01arz3ndektsv4rrffq69g5fav": true,
 		"01arz3ndekTSV4RRFFQ69G5FAV": false,
 	} {
-		created, indexed := GetAttemptWindows(&protocol.Attempt{RequestID: []byte(key)})
-		require.NotZero(t, created, key)
-		require.Equal(t, isIndexed, indexed == created, key)
-
-		created, indexed = GetAttemptWindows(&protocol.Attempt{RequestID: []byte(key), OpaqueID: true})
-		require.Zero(t, created, key)
-		require.Zero(t, indexed, key)
+		require.Equal(t, hasTime, GetAttemptWindow(&protocol.Attempt{RequestID: []byte(key)}) != 0, key)
+		require.Zero(t, GetAttemptWindow(&protocol.Attempt{RequestID: []byte(key), OpaqueID: true}), key)
 	}
 }

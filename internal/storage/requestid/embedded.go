@@ -22,41 +22,26 @@ const (
 )
 
 // ParseEmbeddedWindow returns the creation time of a UUIDv7 or ULID, or 0 for any other request ID.
-//
-// Lookups and routes skip the stores whose times are all earlier. A ULID in mixed case was stored without its time up
-// to shard entry format 6, so isIndexed is false for it.
-func ParseEmbeddedWindow(requestID []byte) (window protocol.Window, isIndexed bool) {
+func ParseEmbeddedWindow(requestID []byte) protocol.Window {
 	var milliseconds uint64
 	switch {
 	case len(requestID) == uuidTextBytes && requestID[14] == '7':
-		milliseconds, isIndexed = parseUUIDMilliseconds(requestID), true
+		milliseconds = parseUUIDMilliseconds(requestID)
 	case len(requestID) == ulid.EncodedSize:
 		milliseconds = parseULIDMilliseconds(requestID)
-		isIndexed = !containsInRange(requestID, 'A', 'Z') || !containsInRange(requestID, 'a', 'z')
 	}
-	if window = protocol.Window(milliseconds / 1000); window >= minEmbeddedWindow && window < maxEmbeddedWindow {
-		return window, isIndexed
+	if window := protocol.Window(milliseconds / 1000); window >= minEmbeddedWindow && window < maxEmbeddedWindow {
+		return window
 	}
-	return 0, false
+	return 0
 }
 
-// GetAttemptWindows returns the time by which an attempt's request ID expires, and the one by which it is looked up
-// and routed. Each is 0 if there is none.
-func GetAttemptWindows(attempt *protocol.Attempt) (created, indexed protocol.Window) {
+// GetAttemptWindow returns the creation time of an attempt's request ID, or 0 if it has none or is declared opaque.
+func GetAttemptWindow(attempt *protocol.Attempt) protocol.Window {
 	if attempt.OpaqueID {
-		return 0, 0
+		return 0
 	}
-	created, isIndexed := ParseEmbeddedWindow(attempt.RequestID)
-	if !isIndexed {
-		return created, 0
-	}
-	return created, created
-}
-
-// GetIndexedWindow returns the second result of GetAttemptWindows.
-func GetIndexedWindow(attempt *protocol.Attempt) protocol.Window {
-	_, indexed := GetAttemptWindows(attempt)
-	return indexed
+	return ParseEmbeddedWindow(attempt.RequestID)
 }
 
 // parseUUIDMilliseconds returns the time in a UUID of version 7, or 0.
@@ -72,10 +57,12 @@ func parseUUIDMilliseconds(text []byte) uint64 {
 	return binary.BigEndian.Uint64(id[:]) >> 16
 }
 
-// parseULIDMilliseconds returns the time in a ULID, or 0. A ULID has some letter beyond F: always from May 2022 to
-// 2039, and otherwise in all but one of 8 million.
+// parseULIDMilliseconds returns the time in a ULID, or 0. A generator writes a ULID in one letter case, and with some
+// letter beyond F: always from May 2022 to 2039, and otherwise in all but one of 8 million.
 func parseULIDMilliseconds(text []byte) uint64 {
-	if isHexadecimal := len(bytes.TrimLeft(text, "0123456789ABCDEFabcdef")) == 0; isHexadecimal {
+	isHexadecimal := len(bytes.TrimLeft(text, "0123456789ABCDEFabcdef")) == 0
+	isMixedCase := containsInRange(text, 'A', 'Z') && containsInRange(text, 'a', 'z')
+	if isHexadecimal || isMixedCase {
 		return 0
 	}
 	id, err := ulid.ParseStrict(string(text))

@@ -20,8 +20,8 @@ func TestGeneratedIDsCarryTheirTime(t *testing.T) {
 		version7 := uuid.UUID(id)
 		version7[6], version7[8] = 0x70, 0x80
 		for _, text := range []string{id.String(), version7.String()} {
-			require.Equal(t, protocol.Window(created.Unix()), getCreationWindow([]byte(strings.ToLower(text))), text)
-			require.Equal(t, protocol.Window(created.Unix()), getCreationWindow([]byte(strings.ToUpper(text))), text)
+			require.Equal(t, protocol.Window(created.Unix()), ParseEmbeddedWindow([]byte(strings.ToLower(text))), text)
+			require.Equal(t, protocol.Window(created.Unix()), ParseEmbeddedWindow([]byte(strings.ToUpper(text))), text)
 		}
 		created = created.Add(101 * time.Hour)
 	}
@@ -40,7 +40,7 @@ func TestRandomKeysCarryNoTime(t *testing.T) {
 		digits + "abcdef":                       0,
 		digits + "ABCDEF":                       0,
 		upper + "234567":                        0,
-		digits + upper + strings.ToLower(upper): keyCount / 20_000,
+		digits + upper + strings.ToLower(upper): 0,
 		digits + strings.ToLower(upper):         keyCount / 5000,
 		ulid.Encoding:                           keyCount / 600,
 	} {
@@ -50,18 +50,13 @@ func TestRandomKeysCarryNoTime(t *testing.T) {
 			for index := range key {
 				key[index] = alphabet[random.IntN(len(alphabet))]
 			}
-			if getCreationWindow(key) != 0 {
+			if ParseEmbeddedWindow(key) != 0 {
 				timedCount++
 			}
 		}
 		require.LessOrEqual(t, timedCount, maxTimedCount, alphabet)
 	}
 	for _, key := range []string{"00000000-0000-7000-8000-000000000001", "9f3c2a10-55aa-7c1d-9e00-3b1f00c0ffee"} {
-		require.Zero(t, getCreationWindow([]byte(key)), key)
+		require.Zero(t, ParseEmbeddedWindow([]byte(key)), key)
 	}
-}
-
-func getCreationWindow(requestID []byte) protocol.Window {
-	window, _ := ParseEmbeddedWindow(requestID)
-	return window
 }

@@ -50,12 +50,12 @@ func (a *Admitter) Decide(attempt *protocol.Attempt, prior Prior) Result {
 		}
 		return Result{Duplicate: true}
 	}
-	created, indexed := requestid.GetAttemptWindows(attempt)
-	if created != 0 && (created <= a.GetPruneWatermark() ||
-		created > max(a.ledger.Time, a.LatestTime).Add(requestid.MaxLead).Window()) {
+	embedded := requestid.GetAttemptWindow(attempt)
+	if embedded != 0 && (embedded <= a.GetPruneWatermark() ||
+		embedded > max(a.ledger.Time, a.LatestTime).Add(requestid.MaxLead).Window()) {
 		return Result{Cause: protocol.CodeRequestIDExpired}
 	}
-	if route := a.ledger.FindAttemptRoute(attempt, indexed); !route.IsLocal {
+	if route := a.ledger.FindAttemptRoute(attempt, embedded); !route.IsLocal {
 		return Result{IsRedirected: true, NextOwner: route.Next}
 	}
 	result := Result{FloorStatus: a.ledger.GetFloorStatus(attempt)}

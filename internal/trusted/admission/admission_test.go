@@ -108,17 +108,8 @@ func TestTimestampedIDOutsideRetentionIsRefused(t *testing.T) {
 	}
 }
 
-func TestULIDInMixedCaseExpiresOnlyUnderTheCurrentRules(t *testing.T) {
-	const key = "01arz3ndekTSV4RRFFQ69G5FAV" // of 2016
+func TestKeyInMixedCaseIsNotRefusedAsAULID(t *testing.T) {
 	f := newFixture(t)
-	require.Equal(t, protocol.CodeRequestIDExpired, f.decide(key, 0, 0).Cause)
-	f.apply(&record.Evict{PruneThrough: f.GetPruneWatermark()})
-	admitInEntry := func(predatesVersion7 bool) error {
-		f.state.Begin(record.Header{Time: now, LeaseUntil: now, ArchiveGeneration: 1, PredatesVersion7: predatesVersion7})
-		f.apply(&record.Gateway{Incarnation: 1})
-		return f.state.Apply(&record.Decision{ID: f.state.LastDecision + 1, Class: protocol.Assured,
-			Attempt: protocol.Attempt{Tenant: 1, Model: 1, RequestID: []byte(key), Arrival: now}})
-	}
-	require.ErrorIs(t, admitInEntry(false), ledger.ErrRequestIDTaken)
-	require.NoError(t, admitInEntry(true))
+	require.Equal(t, protocol.CodeRequestIDExpired, f.decide("01ARZ3NDEKTSV4RRFFQ69G5FAV", 0, 0).Cause)
+	require.Equal(t, protocol.CodeNone, f.decide("01arz3ndekTSV4RRFFQ69G5FAV", 0, 0).Cause)
 }

@@ -96,11 +96,8 @@ func (l *Ledger) applyDecision(decision *record.Decision) error {
 
 func (l *Ledger) applyNewRequest(decision *record.Decision) error {
 	attempt := &decision.Attempt
-	created, indexed := requestid.GetAttemptWindows(attempt)
-	if l.predatesVersion7 {
-		created = indexed
-	}
-	if !l.FindAttemptRoute(attempt, indexed).IsLocal {
+	embedded := requestid.GetAttemptWindow(attempt)
+	if !l.FindAttemptRoute(attempt, embedded).IsLocal {
 		return ErrNotOwner
 	}
 	status := l.GetFloorStatus(attempt)
@@ -109,13 +106,13 @@ func (l *Ledger) applyNewRequest(decision *record.Decision) error {
 	}
 	if decision.Cause == protocol.CodeNone {
 		key := protocol.NewRequestKey(attempt.Tenant, attempt.RequestID)
-		if l.isRequestIDTaken(key, created) {
+		if l.isRequestIDTaken(key, embedded) {
 			return ErrRequestIDTaken
 		}
 		if status.Contract == nil {
 			status.Account = l.EnsureAccount(attempt.Tenant, attempt.Model)
 		}
-		embedded := l.getStoredWindow(attempt, created)
+		embedded = l.getStoredWindow(attempt, embedded)
 		l.recordEmbeddedWindow(status.Account, embedded)
 		l.InsertTicket(&Ticket{
 			ID: decision.ID, Key: key, BodyHash: attempt.BodyHash, Arrival: attempt.Arrival, EmbeddedWindow: embedded,

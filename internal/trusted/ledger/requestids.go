@@ -32,7 +32,7 @@ func (l *Ledger) isRequestIDTaken(key protocol.RequestKey, embedded protocol.Win
 // it would be admitted anyway, so that a gateway that does not yet know of the tenant's option finds it.
 func (l *Ledger) getStoredWindow(attempt *protocol.Attempt, created protocol.Window) protocol.Window {
 	if attempt.OpaqueID {
-		if window, _ := requestid.ParseEmbeddedWindow(attempt.RequestID); window <= l.Time.Add(requestid.MaxLead).Window() {
+		if window := requestid.ParseEmbeddedWindow(attempt.RequestID); window <= l.Time.Add(requestid.MaxLead).Window() {
 			return window
 		}
 	}
