@@ -137,6 +137,10 @@ func (c Code) String() string { return getName(codeNames[:], uint8(c)) }
 // IsCausedByOutput reports whether the request's own output ended it. Such a stream is billed for its delivered part.
 func (c Code) IsCausedByOutput() bool { return c == CodeOutputTooLarge || c == CodeInvalidOutput }
 
+// MayBillDeliveredPart reports whether a stream that fails with c can be billed. CodeTimeout is billed only if the
+// stream was still generating.
+func (c Code) MayBillDeliveredPart() bool { return c.IsCausedByOutput() || c == CodeTimeout }
+
 func getName(names []string, value uint8) string {
 	if int(value) < len(names) {
 		return names[value]
@@ -174,7 +178,7 @@ type Outcome struct {
 	Cause Code // CodeNone for a completion
 	// NeverStarted is set only with proof that no worker started the request.
 	NeverStarted bool
-	// Billed is set for a completion, and after delivered output for a cancellation or Code.IsCausedByOutput.
+	// Billed is set for a completion, and after delivered output for a cancellation or Code.MayBillDeliveredPart.
 	Billed bool
 	// Estimated is set for a bill whose token counts are lower bounds, because the model server gave none.
 	Estimated bool

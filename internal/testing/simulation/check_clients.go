@@ -222,7 +222,8 @@ func (c *checker) checkBill(id ticketID, ticket *decision) {
 		ran == nil && outcome.Billed,
 		isCompleted && (!outcome.Billed || !ran.completed):
 		c.fail(P5, "ticket %v has the outcome %+v, but its execution is %+v", id, outcome, ran)
-	case outcome.Billed && !isCompleted && (!isBilledOnDelivery(outcome.Cause) || ran.eventCount == 0),
+	case outcome.Billed && !isCompleted &&
+		(outcome.Cause != protocol.CodeCancelled && !outcome.Cause.MayBillDeliveredPart() || ran.eventCount == 0),
 		outcome.Cause == protocol.CodeInvalidOutput && !ran.hasInvalidOutput():
 		c.fail(P5, "ticket %v is billed for the failure %+v", id, outcome)
 	case outcome.Billed && (outcome.PromptTokens != ran.number || outcome.CompletionTokens > ran.getTokens().Completion),

@@ -32,7 +32,7 @@ func (c *checker) checkDelivery(id ticketID, ticket *decision, sent *request) {
 		c.fail(Billing, "ticket %v is billed for %s, but no client received content", id, outcome.Cause)
 	case isBilledOnDelivery(outcome.Cause) && !outcome.Billed && hasContent && c.isPathHealthy(ticket, ran, sent):
 		c.fail(Billing, "ticket %v ends with %s after a client received content, but is not billed", id, outcome.Cause)
-	case outcome.Billed && outcome.Cause.IsCausedByOutput():
+	case outcome.Billed && outcome.Cause.MayBillDeliveredPart():
 		c.checkDeliveredTokens(id, ticket, sent)
 	}
 }

@@ -162,7 +162,7 @@ func (l *Ledger) applyOutcome(next *record.Outcome) error {
 	}
 	ticket, outcome := &l.GetTickets()[index], &next.Outcome
 	assigned, completed := ticket.Assignment != 0, outcome.Cause == protocol.CodeNone
-	isPartialStream := ticket.Stream && outcome.Cause.IsCausedByOutput() && !l.predatesVersion7
+	isPartialStream := ticket.Stream && outcome.Cause.MayBillDeliveredPart() && !l.predatesVersion7
 	billable := assigned && (completed || outcome.Cause == protocol.CodeCancelled || isPartialStream)
 	switch {
 	case assigned && outcome.NeverStarted:

@@ -239,7 +239,8 @@ func TestFailureIsBillableOnlyForAStreamThatItsOutputEnded(t *testing.T) {
 			require.NoError(t, state.Apply(&record.Assign{Ticket: decision.ID, Assignment: 1, Worker: 1}))
 			state.Begin(record.Header{Time: start, PredatesVersion7: test.predatesVersion7})
 			err := state.Apply(&record.Outcome{Ticket: decision.ID, Outcome: protocol.Outcome{Cause: cause, Billed: true}})
-			isOwnOutput := cause == protocol.CodeOutputTooLarge || cause == protocol.CodeInvalidOutput
+			isOwnOutput := cause == protocol.CodeOutputTooLarge || cause == protocol.CodeInvalidOutput ||
+				cause == protocol.CodeTimeout
 			require.Equal(t, isOwnOutput && test.isStream && !test.predatesVersion7, err == nil, "%s %+v", cause, test)
 		}
 	}

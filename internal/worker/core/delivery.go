@@ -52,6 +52,12 @@ func (h *Host) appendEvents(now protocol.Time, job *Job, events []byte, isConten
 		h.cancelJob(now, job, protocol.CodeOutputTooLarge)
 		return
 	}
+	if isContent && stream.contentEnd > 0 && job.isWithinTimeoutMargin(now) {
+		job.delivery.hasReachedTimeout = true
+		job.requestDeliveredBytes(nil) // An executor that does not stop within the margin leaves no time to ask.
+		h.cancelJob(now, job, protocol.CodeTimeout)
+		return
+	}
 	stream.appendData(events)
 	if isContent && stream.contentEnd == 0 {
 		stream.contentEnd = stream.getLength()
@@ -159,12 +165,12 @@ func (j *Job) updateRecipients(ack *protocol.Ack) {
 func (j *Job) hasDeliveredContent() bool { return len(j.recipients) > 0 }
 
 func (j *Job) awaitsAcks() bool {
-	return j.pendingAckCount > 0 && (!j.hasDeliveredContent() || j.outcome.Cause.IsCausedByOutput())
+	return j.pendingAckCount > 0 && (!j.hasDeliveredContent() || j.isEndedByOutput())
 }
 
 func (j *Job) isBilled() bool {
 	return j.outcome.Cause == protocol.CodeNone || j.stopReason == protocol.StopCancelBilled ||
-		(j.stopReason == protocol.StopCancel || j.outcome.Cause.IsCausedByOutput()) && j.hasDeliveredContent()
+		(j.stopReason == protocol.StopCancel || j.isEndedByOutput()) && j.hasDeliveredContent()
 }
 
 func (h *Host) finishAwaitingJob(now protocol.Time, job *Job) {

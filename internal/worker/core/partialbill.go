@@ -3,15 +3,23 @@ package core
 import (
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
-// A stream that its own output ends (protocol.Code.IsCausedByOutput) is billed for the events that a gateway has
+// A stream that its own output ends (Job.isEndedByOutput) is billed for the events that a gateway has
 // written to a client. A slow client may be far behind the executor, so the outcome waits for the gateways' offsets.
 
 // retainedMarkCount is the most contentMarks for which a recycled job keeps memory.
 const retainedMarkCount = 1024
+
+// The leader fails a ticket unbilled at its timeout. So a stream that is still generating ends earlier, by a fraction of
+// its timeout up to maxTimeoutMargin, in which the executor stops and the gateways report their offsets.
+const (
+	timeoutMarginDivisor = 8
+	maxTimeoutMargin     = 5 * time.Second
+)
 
 // contentMark is the count of completion tokens at the end of an event with generated content.
 type contentMark struct {
@@ -26,6 +34,16 @@ type streamDelivery struct {
 	byteCount uint64
 	// errorBody is the Completion.Body of a failure whose outcome waits for Acks.
 	errorBody []byte
+	// hasReachedTimeout says that the executor emitted content while Job.isWithinTimeoutMargin.
+	hasReachedTimeout bool
+}
+
+func (j *Job) isEndedByOutput() bool {
+	return j.outcome.Cause.IsCausedByOutput() || j.delivery.hasReachedTimeout
+}
+
+func (j *Job) isWithinTimeoutMargin(now protocol.Time) bool {
+	return j.deadline.Sub(now) < min(j.Assignment.Timeout/timeoutMarginDivisor, maxTimeoutMargin)
 }
 
 func (d *streamDelivery) recycle() streamDelivery {

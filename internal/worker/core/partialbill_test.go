@@ -64,3 +64,31 @@ func TestStreamThatItsOutputEndsIsBilledForItsDeliveredEvents(t *testing.T) {
 		}
 	}
 }
+
+func TestStreamIsBilledAtItsTimeoutOnlyIfItIsStillGenerating(t *testing.T) {
+	const event = "event\n\n"
+	for _, isGenerating := range []bool{false, true} {
+		f := newFixture(core.NewDefaultLimits(), 1, time.Second)
+		f.sendDispatch(1)
+		for count := range uint32(2) {
+			f.host.Emit(f.now, f.jobs[1], []byte(event), core.Tokens{Completion: count + 1})
+			f.advanceTime(f.jobs[1].Assignment.Timeout/2 - time.Second)
+		}
+		acks := &protocol.Acks{
+			Acks: []protocol.Ack{{Ticket: 1, HasDeliveredContent: true, DeliveredBytes: uint64(2 * len(event))}},
+		}
+		f.host.HandleAcks(f.now, f.Session, acks)
+		if isGenerating {
+			f.host.Emit(f.now, f.jobs[1], []byte(event), core.Tokens{Completion: 3})
+			f.host.Complete(f.now, f.jobs[1], core.Completion{Tokens: core.Tokens{Completion: 3}})
+			acks.Answered.Ticket = 1
+			f.host.HandleAcks(f.now, f.Session, acks) // The worker has asked twice.
+			f.host.HandleAcks(f.now, f.Session, acks)
+			require.EqualValues(t, 2, f.Results[1].Outcome.CompletionTokens)
+		} else {
+			f.advanceTime(2 * time.Second)
+		}
+		require.Equal(t, protocol.CodeTimeout, f.Results[1].Outcome.Cause)
+		require.Equal(t, isGenerating, f.Results[1].Outcome.Billed)
+	}
+}
