@@ -100,7 +100,7 @@ func readTrace(path string) (rows []traceRow, err error) {
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
+	defer func() { _ = file.Close() }()
 	for decoder := json.NewDecoder(file); decoder.More(); {
 		var row traceRow
 		if err := decoder.Decode(&row); err != nil {
