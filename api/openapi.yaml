@@ -285,8 +285,7 @@ components:
             completion_tokens: {type: integer}
             total_tokens: {type: integer}
             estimated: {type: boolean, description: Present if the token counts are lower bounds.}
-        credited_requests: {type: integer, format: int64, description: Reversed bills. The other counts exclude them.}
-        response: {type: object, description: Present for a completed unary request while the worker has it}
+        response: {type: object, description: Present for a completed unary request while its result is kept}
         backend_error: {type: object, description: "The model server's own error object, while the worker has it"}
         response_error: {type: object, description: 'In place of a missing response: result_expired, result_lost (credited), or result_unavailable (ask again)'}
     Model:
@@ -331,6 +330,7 @@ components:
         prompt_tokens: {type: integer, format: int64}
         completion_tokens: {type: integer, format: int64}
         estimated_requests: {type: integer, format: int64, description: Billed requests whose token counts are lower bounds.}
+        credited_requests: {type: integer, format: int64, description: Reversed bills. The other counts exclude them.}
     Usage:
       allOf:
         - $ref: '#/components/schemas/UsageTotals'
