@@ -40,4 +40,7 @@ Tenants lose the text of llama.cpp's 500s for their own mistakes, such as a temp
 
 ## Still free
 
-A stream that is preempted, loses a node, or runs into `request_timeout`. A tenant can reach the last on purpose, but the leader cannot tell it from a slow or hung server, and the promise lists it as a failure.
+A stream that is preempted, loses a node, or is silent as it reaches `request_timeout`.
+
+At first every timeout was free, because the leader cannot tell its cause. But with `max_tokens` and `ignore_eos`, a tenant got 917 tokens unbilled at a `request_timeout` of 9 s.
+So the worker now ends a stream that still generates in the last eighth of its timeout, at most 5 s, and bills its delivered part. The cost is that a slow server's stream is billed too.

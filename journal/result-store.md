@@ -2,7 +2,7 @@
 
 ## The problem
 
-A billed result lived only in its worker's memory, and reached a disk only at the end of a graceful stop. An independent tester (a model) recorded 722 billed results of 387,000 that no client could get,
+A billed result lived only in its worker's memory, and reached a disk only at the end of a graceful stop. An independent check (by a model) recorded 722 billed results of 387,000 that no client could get,
 nearly all asynchronous: after kills, lost zones and scale-downs. One running job also delayed the saving of all results, so a grace period of 30 s lost 10 of 10.
 Fixes had meanwhile added a hand-over of results between live processes, with file locks and 15 state fields, and three frames that paused the retention.
 
