@@ -31,6 +31,8 @@ const (
 	storeRetryDelay = 250 * time.Millisecond
 	// errorLogInterval is the least time between two log lines about the store.
 	errorLogInterval = 10 * time.Second
+
+	checkpointErrorMessage = "cannot move the logged results in --data-dir to objects"
 )
 
 // resultStores carries out the core's operations on result stores.
@@ -42,6 +44,7 @@ type resultStores struct {
 	// localURL is that of Config.DataDirectory, or "". local has this worker's unfetched results there.
 	localURL string
 	local    *resultstore.Store
+	log      *resultstore.Log // takes the writes and removals of local
 	cache    savedCache
 	imported importedResults
 
@@ -96,6 +99,7 @@ func (a *agent) openLocalStore() error {
 	stores, owner := &a.stores, path.Join(a.config.getLocalRoot(), a.config.getOwnerHash())
 	stores.localURL = resultstore.FormatDirectoryURL(directory)
 	stores.local = resultstore.New(stores.localURL, owner)
+	stores.log = resultstore.NewLog(stores.local)
 	stores.cache.store = resultstore.New(stores.localURL, owner+"-cache")
 	return a.migrateSavedResults()
 }
@@ -108,6 +112,19 @@ func (a *agent) applyStoreSettingsLocked(now protocol.Time, leases *protocol.Lea
 	}
 	a.host.SetResultStore(now, location)
 	a.host.OldestResultWindow = leases.OldestResultWindow
+}
+
+// resultWriter is a resultstore.Store or a resultstore.Log.
+type resultWriter interface {
+	Write(ctx context.Context, name resultstore.Name, output resultstore.Output) error
+	Remove(ctx context.Context, name resultstore.Name) error
+}
+
+func (a *agent) getWriterLocked(location string) resultWriter {
+	if location == localLocation {
+		return a.stores.log
+	}
+	return a.getStoreLocked(location)
 }
 
 func (a *agent) getStoreLocked(location string) *resultstore.Store {
@@ -128,7 +145,7 @@ func (a *agent) startStoreOperationsLocked() {
 		if !found {
 			break
 		}
-		store := a.getStoreLocked(result.Location)
+		store := a.getWriterLocked(result.Location)
 		a.startOperationLocked(&stores.writeCount, func() { a.writeResult(store, result) })
 	}
 	for stores.removalCount < maxStoreOperations {
@@ -136,7 +153,7 @@ func (a *agent) startStoreOperationsLocked() {
 		if !found {
 			break
 		}
-		store := a.getStoreLocked(result.Location)
+		store := a.getWriterLocked(result.Location)
 		a.startOperationLocked(&stores.removalCount, func() { a.removeResult(store, result.Name) })
 	}
 	for stores.loadCount < maxStoreOperations {
@@ -164,7 +181,7 @@ func (a *agent) recordStoreError(message string, err error) {
 	a.stores.errorLog.Do(func() { a.config.Logger.Error(message, "error", err) })
 }
 
-func (a *agent) writeResult(store *resultstore.Store, result core.StoredResult) {
+func (a *agent) writeResult(store resultWriter, result core.StoredResult) {
 	ctx, cancel := context.WithTimeout(a.stores.ctx, storeTimeout+blockWriteTime*time.Duration(len(result.Output.Blocks)))
 	defer cancel()
 	err := store.Write(ctx, result.Name, result.Output)
@@ -176,7 +193,7 @@ func (a *agent) writeResult(store *resultstore.Store, result core.StoredResult) 
 }
 
 // removeResult leaves the object to a sweep after an error.
-func (a *agent) removeResult(store *resultstore.Store, name resultstore.Name) {
+func (a *agent) removeResult(store resultWriter, name resultstore.Name) {
 	ctx, cancel := context.WithTimeout(a.stores.ctx, storeTimeout)
 	defer cancel()
 	a.recordStoreError("cannot remove a result from the result store", store.Remove(ctx, name))
@@ -188,7 +205,7 @@ func (a *agent) loadMissingResult(name resultstore.Name, read *protocol.Read) {
 	if output, found := a.stores.imported.find(read); found {
 		a.restoreResult(core.StoredResult{Name: name, Output: output})
 	} else if a.stores.local != nil {
-		err = errors.Join(a.loadResult(name), a.loadSavedCaches())
+		err = errors.Join(a.recoverLogs(), a.loadResult(name), a.loadSavedCaches())
 	}
 	a.recordStoreError("cannot read a result in --data-dir", err)
 	a.Update(func(now protocol.Time, host *core.Host) { host.FinishLoad(now, name, err != nil) })
@@ -196,6 +213,27 @@ func (a *agent) loadMissingResult(name resultstore.Name, read *protocol.Read) {
 
 func (a *agent) restoreResult(result core.StoredResult) {
 	a.Update(func(now protocol.Time, host *core.Host) { host.RestoreResult(now, result) })
+}
+
+// recoverLogs makes the results that this worker's other processes have logged readable.
+func (a *agent) recoverLogs() error {
+	return a.stores.log.Recover(a.stores.ctx, func(name resultstore.Name, output resultstore.Output) {
+		a.restoreResult(core.StoredResult{Location: localLocation, Name: name, Output: output})
+	})
+}
+
+// runCheckpoints returns when ctx ends.
+func (a *agent) runCheckpoints(ctx context.Context) {
+	for ; a.stores.log != nil && ctx.Err() == nil; wait.Sleep(ctx, resultstore.CheckpointInterval) {
+		a.recordStoreError(checkpointErrorMessage, a.stores.log.Checkpoint(ctx))
+	}
+}
+
+// closeLog leaves the logged results to the next process if ctx has ended.
+func (a *agent) closeLog(ctx context.Context) {
+	if a.stores.log != nil {
+		a.recordStoreError(checkpointErrorMessage, a.stores.log.Close(ctx))
+	}
 }
 
 // loadResult returns no error for a result that is missing or damaged.
@@ -216,6 +254,7 @@ func (a *agent) loadResult(name resultstore.Name) error {
 // loadAllResults makes the results of earlier processes count toward Limits.MaxUnfetchedBytes, and expire.
 func (a *agent) loadAllResults() {
 	const message = "cannot load the results in --data-dir"
+	a.recordStoreError(message, a.recoverLogs())
 	a.recordStoreError(message, a.stores.local.VisitNames(a.stores.ctx, func(name resultstore.Name) {
 		a.recordStoreError(message, a.loadResult(name))
 	}))
@@ -256,7 +295,7 @@ func (a *agent) sweepDataDirectory(ctx context.Context, oldest protocol.Window) 
 	}
 	for _, owner := range owners {
 		store := resultstore.New(a.stores.localURL, path.Join(a.config.getLocalRoot(), owner.Name()))
-		err = errors.Join(err, store.RemoveExpired(ctx, oldest))
+		err = errors.Join(err, store.RecoverIdleSegments(ctx), store.RemoveExpired(ctx, oldest))
 	}
 	return err
 }

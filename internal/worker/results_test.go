@@ -152,6 +152,7 @@ func TestUnreadableResultIsUnavailableAndADamagedOneIsAbsent(t *testing.T) {
 	config := newClusterConfig(t, t.TempDir(), "cluster", "w")
 	previous, a := openAgent(t, config), openAgent(t, config)
 	storeResult(previous, "stored")
+	previous.closeLog(t.Context())
 	path := a.stores.local.GetPath(testName.String())
 	require.NoError(t, os.Rename(path, path+".moved"))
 	require.NoError(t, os.Symlink(path, path)) // Each access fails, also for root.
@@ -169,11 +170,17 @@ func TestSweepRemovesTheExpiredResultsOfAWorkerThatNeverReturns(t *testing.T) {
 		openAgent(t, newClusterConfig(t, directory, "second", "w"))
 	storeResult(removed, "stored")
 	storeResult(foreign, "stored")
+	foreign.closeLog(t.Context())
+	segments, err := filepath.Glob(removed.stores.local.GetPath("log/*"))
+	require.NoError(t, err)
+	require.Len(t, segments, 1)
+	require.NoError(t, os.Chtimes(segments[0], time.Time{}, time.Now().Add(-2*resultstore.MaxSweepInterval)))
 	a := openAgent(t, newClusterConfig(t, directory, "cluster", "w"))
 	require.NoError(t, a.sweepDataDirectory(t.Context(), testName.Window))
 	require.FileExists(t, removed.stores.local.GetPath(testName.String()))
 	require.NoError(t, a.sweepDataDirectory(t.Context(), testName.Window+1))
 	require.NoFileExists(t, removed.stores.local.GetPath(testName.String()))
+	require.NoFileExists(t, segments[0])
 	require.FileExists(t, foreign.stores.local.GetPath(testName.String()))
 }
 

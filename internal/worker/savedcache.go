@@ -27,12 +27,7 @@ type savedCache struct {
 }
 
 func codeCachedResult(c *codec.Coder, result *core.StoredResult) {
-	codec.Int(c, &result.Name.Window)
-	codec.Uint(c, &result.Name.Tenant)
-	codec.Uint(c, &result.Name.Shard)
-	codec.Uint(c, &result.Name.Ticket)
-	codec.Flags(c, &result.Output.IsStream)
-	codec.SliceFunc(c, &result.Output.Blocks, codec.Bytes)
+	resultstore.CodeResult(c, &result.Name, &result.Output)
 }
 
 // saveFetchedResults follows the end of all other use of the Host.

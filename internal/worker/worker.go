@@ -91,6 +91,7 @@ func Run(ctx context.Context, config Config) error {
 	start(func(ctx context.Context) { loop.Run(ctx, a.finishRound) })
 	start(a.runHeartbeats)
 	start(a.maintainStores)
+	start(a.runCheckpoints)
 	start(func(ctx context.Context) {
 		a.endpoint.Serve(ctx, listener, transport.Server{Roles: []pki.Role{pki.RoleGateway, pki.RoleGuard},
 			HandleConn: a.serveConn})
@@ -109,6 +110,7 @@ func Run(ctx context.Context, config Config) error {
 	defer cancelEpoch()
 	select {
 	case <-ctx.Done():
+		a.stores.goroutines.Go(func() { a.closeLog(context.WithoutCancel(ctx)) })
 		a.shutDown(epochContext)
 	case <-epochContext.Done():
 	}
@@ -116,6 +118,7 @@ func Run(ctx context.Context, config Config) error {
 	stopServing()
 	err = group.Wait()
 	a.stores.goroutines.Wait()
+	a.closeLog(a.stores.ctx)
 	if hasEpochEnded && err == nil {
 		handover := a.leaveEpoch()
 		if err = handover; ctx.Err() == nil || handover.newEpoch.IsRestartRequired {

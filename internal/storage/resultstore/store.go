@@ -1,4 +1,5 @@
 // Package resultstore keeps the results that no client has fetched, one object each, in a directory or an S3 bucket.
+// A Log spares a directory the objects of results that are fetched soon.
 package resultstore
 
 import (
