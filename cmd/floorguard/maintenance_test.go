@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -91,7 +90,8 @@ func (c *testCluster) archiveAndPrune(dataDirectory, archive string) {
 }
 
 func (c *testCluster) startNode(node clusterfile.Node, extraArguments ...string) {
-	c.file.FindNode(node.Name).PID = startProcess(c.T, slices.Concat(node.Argv[1:], extraArguments)...).command.Process.Pid
+	arguments := clusterfile.OverrideFlags(node.Argv[1:], extraArguments)
+	c.file.FindNode(node.Name).PID = startProcess(c.T, arguments...).command.Process.Pid
 	require.Eventually(c, func() bool { return isReady(node) }, waitTimeout, pollInterval, node.Name)
 }
 
