@@ -7,4 +7,4 @@
   The ticket keeps its assignment, and nothing is logged or billed until the final outcome. A new leader counts the slots again until its own `Stop` is answered.
 - **Measured:** 57 of 775 were late before (one run), and none in each of three runs after.
 - **Cost:** One more value in `StopReply`. The slots of a silent gateway's jobs, with or without a key, still counted as used for 1 s (`bug-silent-gateway-holds-slots.md`).
-- **Test:** `TestWithheldJobReportsItsFreeSlots`, `TestWithheldJobFreesItsSlotAndKeepsItsTicket`.
+- **Test:** `TestWithheldJobReportsItsFreeSlots`, `TestJobThatFreesItsSlotKeepsItsTicket`.

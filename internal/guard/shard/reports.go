@@ -69,7 +69,7 @@ func (h *reportHandler) handleStopReply(reply *protocol.StopReply) {
 	state := reply.State
 	if state == protocol.JobFinished && open.stop.isOnlyProbed() && !reply.Outcome.NeverStarted {
 		// Only the slots are freed. The gateway may still report the outcome, with its FirstContentTime.
-		state = protocol.JobWithheld
+		state = protocol.JobSlotsFreed
 	}
 	switch state {
 	case protocol.JobFinished:
@@ -77,7 +77,7 @@ func (h *reportHandler) handleStopReply(reply *protocol.StopReply) {
 		h.assigner.finishTicket(open, reply.Outcome)
 	case protocol.JobRejected:
 		h.unassignTicket(open, true)
-	case protocol.JobWithheld: // The ticket keeps its assignment. Each later Finish of its job has no effect.
+	case protocol.JobSlotsFreed: // The ticket keeps its assignment. Each later Finish of its job has no effect.
 		job, outcome := open.job, reply.Outcome
 		h.scheduler.call(func(scheduler Scheduler, now protocol.Time) { scheduler.Finish(now, job, &outcome) })
 		fallthrough

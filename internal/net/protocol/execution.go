@@ -228,9 +228,9 @@ const (
 	JobExpired
 	// JobWrongWorker says that this process does not host that incarnation, so this message started nothing.
 	JobWrongWorker
-	// JobWithheld is JobRunning for a job that has freed its slots, but whose outcome is undecided. Only a StopReply
-	// has it. Its Outcome measures the execution, and must not be logged or billed.
-	JobWithheld
+	// JobSlotsFreed is JobRunning for a job that has freed its slots, as one does that waits for the result store.
+	// Only a StopReply has it. Its Outcome measures the execution, and must not be logged or billed.
+	JobSlotsFreed
 )
 
 // Result (worker to gateway) ends the replies to a Dispatch.
@@ -286,7 +286,7 @@ const (
 
 // Stop (guard to worker) fences an assignment: one that has not started, whether
 // queued or unknown, becomes rejected. The worker answers with a StopReply at
-// once and, after JobRunning or JobWithheld, again when that state changes. The leader
+// once and, after JobRunning or JobSlotsFreed, again when that state changes. The leader
 // repeats a Stop until the ticket moves on.
 type Stop struct {
 	Shard       ShardID

@@ -64,11 +64,11 @@ func TestCompletionWithoutAWaitingClientIsReportedOnceItIsStored(t *testing.T) {
 		f.completeJob(1)
 		require.Zero(t, f.worker.GetUsedSlots(), name)
 		require.Len(t, guard.StopReplies, 1, name)
-		require.Equal(t, protocol.JobWithheld, guard.StopReplies[0].State, "the leader frees the slot")
+		require.Equal(t, protocol.JobSlotsFreed, guard.StopReplies[0].State, "the leader frees the slot")
 
 		f.host.FinishWrite(f.now, f.takeWrite(t), false)
 		f.advanceTime(time.Minute)
-		require.Equal(t, protocol.JobWithheld, f.sendStop(1, protocol.StopProbe), name)
+		require.Equal(t, protocol.JobSlotsFreed, f.sendStop(1, protocol.StopProbe), name)
 		require.Empty(t, f.Results, name)
 
 		write := f.takeWrite(t)

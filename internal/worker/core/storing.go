@@ -77,7 +77,7 @@ func (h *Host) cancelStoringJob(now protocol.Time, job *Job, cause protocol.Code
 // getOpenState returns the answer to a Stop for a started job that has no final outcome.
 func (j *Job) getOpenState() (protocol.JobState, protocol.Outcome) {
 	if j.phase == phaseStoring {
-		return protocol.JobWithheld, j.outcome
+		return protocol.JobSlotsFreed, j.outcome
 	}
 	return protocol.JobRunning, protocol.Outcome{}
 }

@@ -26,7 +26,7 @@ func (f *fixture) trackUsedSlots() (countUsedSlots func() int) {
 	}
 }
 
-func TestWithheldJobFreesItsSlotAndKeepsItsTicket(t *testing.T) {
+func TestJobThatFreesItsSlotKeepsItsTicket(t *testing.T) {
 	for _, expected := range []protocol.Outcome{{Billed: true}, {Cause: protocol.CodeGatewayLost}} {
 		f := newFixture(t, shard.DefaultGenerationSize)
 		countUsedSlots := f.trackUsedSlots()
@@ -36,7 +36,7 @@ func TestWithheldJobFreesItsSlotAndKeepsItsTicket(t *testing.T) {
 			f.run(time.Second)
 			require.Equal(t, 1, countUsedSlots())
 			for range 2 {
-				f.answerStop(protocol.JobWithheld)
+				f.answerStop(protocol.JobSlotsFreed)
 				require.Zero(t, countUsedSlots())
 				f.stops = nil
 				f.run(time.Second)
