@@ -116,6 +116,7 @@ type DeferredAck struct {
 	session     *session
 	settlement  settlement
 	isKeyless   bool
+	generation  uint64 // of the settlementQueue, at DeferAck
 }
 
 func (r *Request) newFinalAck() DeferredAck {
@@ -134,6 +135,9 @@ func (r *Request) newFinalAck() DeferredAck {
 func (r *Request) DeferAck() (deferred DeferredAck, isDeferred bool) {
 	deferred = r.newFinalAck()
 	r.isAckDeferred = deferred.ack.IsFetched
+	if r.isAckDeferred && deferred.settlement != settlementNone {
+		r.session.settlements.beginWrite(&deferred)
+	}
 	return deferred, r.isAckDeferred
 }
 
@@ -141,6 +145,9 @@ func (r *Request) DeferAck() (deferred DeferredAck, isDeferred bool) {
 // ticket is settled either way, because a client that stops reading may have all but the last byte.
 func (w *WorkerClient) QueueDeferredAck(deferred DeferredAck, isWritten bool) {
 	deferred.ack.IsFetched, deferred.ack.IsCommitted = isWritten, !isWritten
+	if deferred.settlement != settlementNone {
+		deferred.session.settlements.endWrite(&deferred)
+	}
 	w.queueFinalAck(deferred)
 }
 

@@ -31,6 +31,7 @@ type sentBatch struct {
 type harness struct {
 	*Machine
 	storeReads []StoreRead
+	onFinish   func(*Request)
 
 	t      *testing.T
 	time   time.Duration
@@ -388,6 +389,9 @@ func (h *harness) Deliver(_ *Request, data []byte) { h.stream = append(h.stream,
 func (h *harness) Finish(request *Request) {
 	require.Nil(h.t, request.Attachment, "Finish was called twice")
 	request.Attachment, h.finished = "finished", append(h.finished, request)
+	if h.onFinish != nil {
+		h.onFinish(request)
+	}
 }
 
 func (h *harness) ConfirmClient(*Request) bool { return !h.hasUnreadInput }

@@ -132,6 +132,8 @@ type Request struct {
 	// leaseStart is that of the session at the last Update. readFailure is what phaseVerifying reports.
 	leaseStart  time.Duration
 	readFailure protocol.ReadFailure
+	// verifyAt, unless 0, is when phaseVerifying repeats its report.
+	verifyAt time.Duration
 	// deadline ends phaseParked, phaseUndecided, phasePolling and phaseVerifying.
 	deadline time.Duration
 	// minExpiryUptime must also have passed to end any of them but phasePolling.

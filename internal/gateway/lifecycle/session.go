@@ -132,7 +132,7 @@ func enqueue[T any](m *Machine, s *session, list *[]T, item T) {
 // openSession starts a new epoch on route and restates what the gateway holds. A nil route closes the session.
 func (m *Machine) openSession(s *session, route *Guard) {
 	s.pending = pendingItems{}
-	s.settlements.sentCount = 0
+	s.settlements.sentCount, s.settlements.barrier, s.settlements.echoedBarrier = 0, 0, 0
 	s.credit.clearBatches()
 	s.search.restart(m.uptime)
 	s.open = route != nil
@@ -198,6 +198,10 @@ func (m *Machine) HandleReply(now time.Duration, reply *protocol.ShardReply) {
 	for index := range reply.Updates {
 		m.handleUpdate(s, &reply.Updates[index])
 	}
+	s.settlements.setBarrier(reply.Barrier)
+	if s.settlements.canEchoBarrier() {
+		s.needsBatch, m.hasPendingItems = true, true
+	}
 	m.hasPendingItems = m.hasPendingItems || m.hasSendableItems(s)
 	for index := range reply.Usage {
 		m.handleUsage(s, &reply.Usage[index])
@@ -240,7 +244,7 @@ func (m *Machine) tickSession(s *session) {
 	if !s.restatement.isComplete() && !s.isStalled() {
 		m.continueRestatement(s)
 	}
-	s.needsBatch = s.needsBatch || s.settlements.isDue
+	s.needsBatch = s.needsBatch || s.settlements.isDue || s.settlements.canEchoBarrier()
 	if s.needsBatch || m.needsHeartbeat(s, 0) {
 		m.hasPendingItems = true
 	}

@@ -2,11 +2,15 @@ package lifecycle
 
 import (
 	"slices"
+	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 // A completed ticket is unsettled, and its bill can be credited, until the leader learns what became of its result.
+
+// verificationInterval is the time from a leader's answer that a credit is pending to the next question.
+const verificationInterval = 50 * time.Millisecond
 
 // settlement is what a finished request tells the leader about an unsettled ticket.
 type settlement uint8
@@ -25,6 +29,12 @@ type settlementQueue struct {
 	sentCount int
 	// isDue makes the next tick send a batch. Otherwise the settlements wait for one, at most for a heartbeat.
 	isDue bool
+	// barrier is the latest protocol.ShardReply.Barrier of this epoch, and echoedBarrier the latest in a batch.
+	barrier, echoedBarrier uint64
+	// deferredCount counts the settlements whose responses are being written, and precedingCount those of them that
+	// precede barrier. generation counts the barriers of all epochs.
+	deferredCount, precedingCount int
+	generation                    uint64
 }
 
 // isKeyless reports whether the client waits for the output, and has no request ID with which to ask again.
@@ -55,6 +65,30 @@ func (q *settlementQueue) add(ack DeferredAck) {
 	q.isDue = q.isDue || ack.isKeyless || ack.outputBytes >= protocol.OutputBlockBytes
 }
 
+// setBarrier must follow the updates of its reply.
+func (q *settlementQueue) setBarrier(barrier uint64) {
+	if barrier > q.barrier {
+		q.barrier, q.precedingCount = barrier, q.deferredCount
+		q.generation++
+	}
+}
+
+func (q *settlementQueue) beginWrite(deferred *DeferredAck) {
+	deferred.generation = q.generation
+	q.deferredCount++
+}
+
+func (q *settlementQueue) endWrite(deferred *DeferredAck) {
+	q.deferredCount--
+	if deferred.generation != q.generation {
+		q.precedingCount--
+	}
+}
+
+func (q *settlementQueue) canEchoBarrier() bool {
+	return q.echoedBarrier < q.barrier && q.precedingCount == 0
+}
+
 // addToBatch moves up to *room unsent settlements to batch, and returns their count.
 func (q *settlementQueue) addToBatch(batch *protocol.ShardRequest, room *int) int {
 	count := min(len(q.acks)-q.sentCount, *room)
@@ -69,6 +103,10 @@ func (q *settlementQueue) addToBatch(batch *protocol.ShardRequest, room *int) in
 	*room -= count
 	q.sentCount += count
 	q.isDue = q.sentCount < len(q.acks)
+	if !q.isDue && q.canEchoBarrier() {
+		q.echoedBarrier = q.barrier
+	}
+	batch.Barrier = q.echoedBarrier
 	return count
 }
 
@@ -123,7 +161,7 @@ func (m *Machine) postponeAnswer(request *Request) bool {
 // verifyStatus asks the leader whether the request's closed ticket is credited, after it has learned of failure.
 func (m *Machine) verifyStatus(request *Request, failure protocol.ReadFailure) {
 	m.Workers.endCall(request)
-	request.phase, request.readFailure = phaseVerifying, failure
+	request.phase, request.readFailure, request.verifyAt = phaseVerifying, failure, 0
 	m.setDecisionDeadline(request, 0)
 	if failure == protocol.ReadFailureNone {
 		request.deadline = m.now + m.catalog.Settings.RequestTimeout
@@ -139,7 +177,11 @@ func (m *Machine) sendVerification(request *Request) {
 
 // handleVerification takes the answer to sendVerification. It is not StateClosed after request_id_retention.
 func (m *Machine) handleVerification(request *Request, update *protocol.Update) {
-	if request.readFailure == protocol.ReadAbsent && update.IsUnsettled { // It precedes the answer.
+	if request.readFailure == protocol.ReadAbsent && update.IsUnsettled { // The credit waits for a barrier.
+		request.verifyAt = m.now + verificationInterval
+		if m.now-request.ReceivedAt < m.catalog.Settings.RequestTimeout+protocol.DeliveryTimeout {
+			m.setDecisionDeadline(request, 0)
+		}
 		return
 	}
 	request.setSettlementState(update)
@@ -156,6 +198,9 @@ func (m *Machine) tickVerification(request *Request) {
 	if m.now >= request.deadline && m.uptime >= request.minExpiryUptime {
 		request.HasOutput, request.IsOutputUnavailable, request.Response = false, true, nil
 		m.finishRequest(request, EndAnswered)
+	} else if request.verifyAt != 0 && m.now >= request.verifyAt {
+		request.verifyAt = 0
+		m.sendVerification(request)
 	}
 }
 

@@ -140,3 +140,44 @@ func TestAbsentResultIsUnavailableUntilTheLeaderAnswers(t *testing.T) {
 		require.Equal(t, !isAnswered, request.IsOutputUnavailable)
 	}
 }
+
+func TestPendingCreditIsVerifiedAgainOncePerAnswer(t *testing.T) {
+	h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
+	h.update(h.submit(request), unsettledOnWorker1)
+	link := h.connectWorker()
+	h.Workers.HandleChunk(h.time, link, &protocol.Chunk{Handle: h.reads[0].Handle, Kind: protocol.ChunkExpired})
+	for _, answer := range []protocol.Update{unsettledOnWorker1, unsettledOnWorker1, creditedOnWorker1} {
+		h.runFor(h.config.DecisionTimeout / 2)
+		require.Len(t, h.takeItems().Watches, 1)
+		require.Empty(t, h.finished)
+		h.update(request, answer)
+	}
+	require.Equal(t, []*Request{request}, h.finished)
+	require.True(t, request.Status.IsCredited)
+}
+
+// sendBarrier returns the items of the batches that follow, and the barrier of the last one.
+func (h *harness) sendBarrier(barrier uint64, updates ...protocol.Update) protocol.ShardRequest {
+	h.headers[0].Barrier = barrier
+	h.sendReply(0, updates...)
+	h.runFor(2 * protocol.SessionHeartbeatInterval)
+	last := h.batches[len(h.batches)-1].Barrier
+	items := h.takeItems()
+	items.Barrier = last
+	return items
+}
+
+func TestBarrierIsEchoedOnlyAfterTheWritesThatPrecedeIt(t *testing.T) {
+	h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
+	h.sendResult(h.startRunning(request), protocol.Result{Body: []byte("answer")})
+	var deferred DeferredAck
+	h.onFinish = func(finished *Request) { deferred, _ = finished.DeferAck() }
+	closed := unsettledOnWorker1
+	closed.Handle, closed.Decision = request.Attempt.Handle, 50
+	require.Zero(t, h.sendBarrier(7, closed).Barrier)
+	h.Workers.QueueDeferredAck(deferred, true)
+	h.runFor(2 * busyTickInterval)
+	require.Equal(t, uint64(7), h.batches[0].Barrier)
+	require.Equal(t, onlyTicket, h.batches[0].Delivered)
+	require.Equal(t, uint64(8), h.sendBarrier(8).Barrier)
+}

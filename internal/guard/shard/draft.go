@@ -123,8 +123,11 @@ func (d *Draft) encodeReplies() []Reply {
 	coder := codec.NewEncoder(make([]byte, 0, d.replyBytes+d.replyBytes/4))
 	for index := range d.replies {
 		reply := &d.replies[index]
-		updates := reply.Updates
-		for frame := range countReplyFrames(&reply.ShardReply) {
+		updates, barrier, frameCount := reply.Updates, reply.Barrier, countReplyFrames(&reply.ShardReply)
+		for frame := range frameCount {
+			if reply.Barrier = 0; frame == frameCount-1 { // The barrier follows all the updates.
+				reply.Barrier = barrier
+			}
 			reply.Updates = updates[frame*maxReplyUpdates : min((frame+1)*maxReplyUpdates, len(updates))]
 			start := len(coder.GetBuffer())
 			reply.Code(&coder)

@@ -48,9 +48,13 @@ func (h *holdHandler) holdTicket(from *session, handle uint64, open *ticket) {
 // handleWatch restores a hold. After an election most tickets are as their gateways know them, and need no update.
 func (h *holdHandler) handleWatch(from *session, watch *protocol.Watch, archived *requestid.Entry) {
 	if watch.ReadFailure != protocol.ReadFailureNone {
-		h.settler.handleReadFailure(watch)
+		h.settler.handleReadFailure(from, watch)
+	} else {
+		h.settler.renewBarrier(watch.Ticket)
 	}
-	if open := h.tickets.find(watch.Ticket); open != nil && watch.Assignment != 0 && watch.Assignment == open.assignment {
+	if unsettled := h.settler.findAbsent(watch.Ticket); unsettled != nil { // Its request ID may expire during the barrier.
+		h.settler.describeClosed(h.sessions.addUpdate(from, watch.Handle), &unsettled.Entry, false)
+	} else if open := h.tickets.find(watch.Ticket); open != nil && watch.Assignment != 0 && watch.Assignment == open.assignment {
 		h.addHolder(from, watch.Handle, open)
 	} else {
 		h.resumeHold(from, watch.Handle, watch.Ticket, h.admitter.FindPrior(watch.Key, archived))

@@ -14,6 +14,7 @@ type session struct {
 	via              protocol.MemberID
 	lastReceivedAt   time.Duration
 	decidedBelow     uint64        // from its latest batch
+	echoedBarrier    uint64        // from its latest batch
 	delay, roundTrip time.Duration // from its latest batch
 	synchronized     bool          // the gateway has restated all its holds in this epoch
 	broken           bool          // this epoch had a gap
@@ -31,6 +32,7 @@ type sessionTable struct {
 	dirty     []*session // need a reply in this step
 	// expiredReceivedAt has the lastReceivedAt of recently expired sessions.
 	expiredReceivedAt map[protocol.Incarnation]time.Duration
+	barrier           uint64 // see protocol.ShardReply.Barrier
 	nextWeightUpdate  time.Duration
 	nextRouteReview   time.Duration
 }
@@ -62,6 +64,7 @@ func (t *sessionTable) acceptRequest(request *Request, isUsable bool, elapsed ti
 	}
 	current.reply.Received++
 	current.load.itemCount += len(request.Attempts) + len(request.Reports)
+	current.echoedBarrier = request.Barrier
 	current.delay = request.Delay
 	current.roundTrip = request.RoundTrip
 	current.via, current.lastReceivedAt = request.Via, elapsed
@@ -92,7 +95,7 @@ func (t *sessionTable) flushReplies(isCongested bool, elapsed time.Duration) {
 	for _, to := range t.dirty {
 		reply := &to.reply
 		reply.FanIn = t.getFanIn(to)
-		reply.Credit = credit
+		reply.Credit, reply.Barrier = credit, t.barrier
 		if gateway := t.log.ledger.FindGateway(reply.Gateway); gateway != nil {
 			reply.CountedThrough = gateway.CountedThrough
 		}

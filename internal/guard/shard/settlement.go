@@ -31,7 +31,8 @@ type resultHolder struct {
 // settler ends each unsettled ticket with its delivery, its expiry or a credit.
 //
 // Invariant: only a fault, or a client that has left before any output, causes a credit. A worker cannot evict a
-// result before its delivery is committed, and a gateway delivers only within protocol.DeliveryLease.
+// result before its delivery is committed, a gateway delivers only within protocol.DeliveryLease, and an absent result
+// is credited only after a barrier.
 type settler struct {
 	step     *stepState
 	ledger   *ledger.Ledger
@@ -43,6 +44,8 @@ type settler struct {
 	holders        map[protocol.WorkerID]resultHolder
 	workersVersion uint64
 	sweepIndex     int
+	// absent has the tickets whose results no worker has. It may have settled ones until the end of a sweep.
+	absent map[protocol.DecisionID]barrier
 }
 
 // handleSettlements applies a batch's statements about the responses that have ended.
@@ -61,13 +64,18 @@ func (s *settler) handleSettlements(from *session, request *Request) {
 }
 
 // handleReadFailure takes a Watch whose gateway got no result for its client.
-func (s *settler) handleReadFailure(watch *protocol.Watch) {
+func (s *settler) handleReadFailure(from *session, watch *protocol.Watch) {
 	switch unsettled := s.ledger.FindUnsettled(watch.Ticket); {
 	case unsettled == nil:
 	case watch.ReadFailure == protocol.ReadUnavailable && !s.isUnavailableTooLong(unsettled):
 		s.logDelivery(record.DeliveryUnavailable, watch.Ticket)
 	case s.mayHaveExpired(unsettled):
 		s.logDelivery(record.DeliveryExpired, watch.Ticket)
+	case watch.ReadFailure == protocol.ReadAbsent && unsettled.Gateway != from.reply.Gateway &&
+		!s.hasPassedBarrier(s.ensureBarrier(watch.Ticket)):
+		if !unsettled.IsUnavailable { // A later leader must not let the ticket expire.
+			s.logDelivery(record.DeliveryUnavailable, watch.Ticket)
+		}
 	default:
 		s.creditTicket(unsettled, protocol.CodeWorkerLost)
 	}
@@ -116,6 +124,7 @@ func (s *settler) sweepTickets(step time.Duration) {
 		s.sweepIndex = min(s.sweepIndex, s.ledger.GetUnsettledCount()) - 1
 		if s.sweepIndex < 0 {
 			s.sweepIndex = s.ledger.GetUnsettledCount() - 1
+			s.removeSettledBarriers()
 		}
 		unsettled := s.ledger.GetUnsettled(s.sweepIndex)
 		if cause, isExpired := s.reviewTicket(unsettled); cause != protocol.CodeNone {
@@ -139,8 +148,8 @@ func (s *settler) reviewTicket(unsettled *ledger.Unsettled) (cause protocol.Code
 	}
 	holder := s.findHolder(unsettled.Worker)
 	retention, age := max(holder.retention, protocol.DeliveryTimeout), s.step.getAge(unsettled.CompletedAt)
-	switch {
-	case unsettled.IsUnavailable && s.isUnavailableTooLong(unsettled):
+	switch pending, isAbsent := s.absent[unsettled.Ticket]; {
+	case unsettled.IsUnavailable && (s.isUnavailableTooLong(unsettled) || isAbsent && s.hasPassedBarrier(pending)):
 		return protocol.CodeWorkerLost, false
 	case unsettled.IsUnavailable:
 		return protocol.CodeNone, false

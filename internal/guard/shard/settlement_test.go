@@ -44,6 +44,30 @@ func (f *fixture) reportReadFailure(ticket protocol.Update, failure protocol.Rea
 	}})[0]
 }
 
+// echoBarrier sends two batches of each gateway: one to learn the barrier, and one to echo it.
+func (f *fixture) echoBarrier(gateways ...protocol.Incarnation) {
+	for _, gateway := range gateways {
+		f.send(gateway, protocol.ShardRequest{})
+		f.send(gateway, protocol.ShardRequest{Barrier: f.lastReply.Barrier})
+	}
+}
+
+// reportAbsence repeats the report of gateway 2 after gateways have echoed its barrier.
+func (f *fixture) reportAbsence(ticket protocol.Update, gateways ...protocol.Incarnation) protocol.Update {
+	f.reportReadFailure(ticket, protocol.ReadAbsent)
+	barrier := f.lastReply.Barrier
+	f.echoBarrier(gateways...)
+	return f.send(2, protocol.ShardRequest{Barrier: barrier, Watches: []protocol.Watch{
+		{Handle: 99, Ticket: ticket.Decision, Key: protocol.NewRequestKey(1, []byte("a")), ReadFailure: protocol.ReadAbsent},
+	}})[0]
+}
+
+func (f *fixture) registerGateway(gateway protocol.Incarnation, lastWindow protocol.Window) {
+	f.changeCatalog(catalog.Change{Gateways: []protocol.GatewayRegistration{
+		{Incarnation: gateway, Windows: protocol.WindowSpan{First: 1, Last: lastWindow}},
+	}})
+}
+
 func (f *fixture) requireBilled() {
 	f.t.Helper()
 	require.Equal(f.t, protocol.Usage{Requests: 1, CompletionTokens: 7}, f.getUsage())
@@ -119,19 +143,80 @@ func TestClientWithTheRequestIDRacesNoKeylessCredit(t *testing.T) {
 func TestAbsentResultIsCreditedOnlyIfUndeliveredWithinItsRetention(t *testing.T) {
 	f, ticket := newCompletedFixture(t, false)
 	for range 2 {
-		require.True(t, f.reportReadFailure(ticket, protocol.ReadAbsent).IsCredited)
+		require.True(t, f.reportAbsence(ticket, 1).IsCredited)
 	}
 	f.requireCredited()
 
 	f, ticket = newCompletedFixture(t, false)
 	f.send(1, protocol.ShardRequest{Delivered: []protocol.DecisionID{ticket.Decision}})
-	require.False(t, f.reportReadFailure(ticket, protocol.ReadAbsent).IsCredited)
+	require.False(t, f.reportAbsence(ticket, 1).IsCredited)
 	f.requireBilled()
 
 	f, ticket = newCompletedFixture(t, false)
 	f.run(resultRetention - time.Second)
-	require.False(t, f.reportReadFailure(ticket, protocol.ReadAbsent).IsCredited)
+	require.False(t, f.reportAbsence(ticket, 1).IsCredited)
 	f.requireBilled()
+}
+
+// Gateway 1 has written the result, its worker has crashed, and a duplicate on gateway 2 finds it absent.
+func TestAbsentResultIsNotCreditedBeforeASlowGatewayConfirmsIt(t *testing.T) {
+	for name, delay := range map[string]func(*fixture){
+		"open session":    func(*fixture) {},
+		"expired session": func(f *fixture) { f.run(4 * time.Second) },
+		"new leader":      func(f *fixture) { f.elect() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, ticket := newCompletedFixture(t, false)
+			f.registerGateway(1, 0)
+			delay(f)
+			require.True(t, f.reportAbsence(ticket).IsUnsettled)
+			delete(f.sessions, 1)
+			f.send(1, protocol.ShardRequest{Delivered: []protocol.DecisionID{ticket.Decision}})
+			require.False(t, f.reportAbsence(ticket, 1).IsCredited)
+			f.run(2 * resultRetention)
+			f.requireBilled()
+		})
+	}
+}
+
+func TestRestatedHoldOfAnAbsentResultRenewsItsBarrier(t *testing.T) {
+	f, ticket := newCompletedFixture(t, false)
+	f.reportReadFailure(ticket, protocol.ReadAbsent)
+	require.True(t, f.send(1, protocol.ShardRequest{Barrier: f.lastReply.Barrier, Watches: []protocol.Watch{
+		{Handle: ticket.Handle, Ticket: ticket.Decision, Key: protocol.NewRequestKey(1, []byte("a"))},
+	}})[0].IsUnsettled)
+	require.True(t, f.reportAbsence(ticket).IsUnsettled)
+	require.True(t, f.reportAbsence(ticket, 1).IsCredited)
+}
+
+func TestAbsentResultIsCreditedOnceASilentGatewayCountsAsDead(t *testing.T) {
+	for name, test := range map[string]struct {
+		lastWindow protocol.Window
+		delay      time.Duration
+	}{"silent": {0, 4 * time.Second}, "replaced": {2, 0}} {
+		t.Run(name, func(t *testing.T) {
+			f, ticket := newCompletedFixture(t, false)
+			f.registerGateway(1, test.lastWindow)
+			f.reportReadFailure(ticket, protocol.ReadAbsent)
+			f.run(test.delay)
+			f.requireBilled()
+			f.run(3 * time.Second)
+			f.requireCredited()
+		})
+	}
+}
+
+func TestGatewayThatEchoesNoBarrierDelaysACreditOnlyForTheTimeout(t *testing.T) {
+	f, ticket := newCompletedFixture(t, false)
+	f.reportReadFailure(ticket, protocol.ReadAbsent)
+	const interval = protocol.SessionTimeout / 2
+	for elapsed := interval; elapsed <= protocol.DeliveryTimeout+2*time.Second; elapsed += interval {
+		f.send(1, protocol.ShardRequest{})
+		if f.run(interval); elapsed < protocol.DeliveryTimeout {
+			f.requireBilled()
+		}
+	}
+	f.requireCredited()
 }
 
 func TestUnavailableResultIsCreditedAfterItsRetention(t *testing.T) {

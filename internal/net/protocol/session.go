@@ -84,6 +84,9 @@ type ShardRequest struct {
 	// Delivered settles the tickets whose results were written to a client, or in part to one that then left.
 	// Undelivered asks for the credit of keyless tickets whose clients left before any output.
 	Delivered, Undelivered []DecisionID
+	// Barrier echoes a ShardReply.Barrier of this epoch. This batch and the earlier ones settle every response that the
+	// gateway had finished once it had handled that reply.
+	Barrier uint64
 }
 
 // CodeTickets codes each of tickets as the difference from the previous one, and the first as that from base.
@@ -109,6 +112,7 @@ func (r *ShardRequest) Code(c *codec.Coder) {
 	codec.Slice(c, &r.Counts)
 	CodeTickets(c, &r.Delivered, 0)
 	CodeTickets(c, &r.Undelivered, 0)
+	codec.Uint(c, &r.Barrier)
 }
 
 // Attempt asks for a decision on one HTTP request. If the request is admitted,
@@ -492,6 +496,8 @@ type ShardReply struct {
 	UnheldKeys []RequestKey
 	Updates    []Update
 	Usage      []UsageReply
+	// Barrier, unless 0, increases when a credit waits for the settlements of all gateways; see ShardRequest.Barrier.
+	Barrier uint64
 }
 
 // Code implements codec.Codable.
@@ -506,6 +512,7 @@ func (r *ShardReply) Code(c *codec.Coder) {
 	codec.SliceFunc(c, &r.UnheldKeys, func(c *codec.Coder, key *RequestKey) { codec.Array(c, key[:]) })
 	codec.Slice(c, &r.Updates)
 	codec.Slice(c, &r.Usage)
+	codec.Uint(c, &r.Barrier)
 }
 
 // Update is the committed state of the request with the given Handle.
