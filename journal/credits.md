@@ -58,3 +58,23 @@ The last row is the confirmation's own log entry, when no other batch is due. Th
 
 - 7,500 simulated seeds had about 6,000 credits and no violation of billing. They require at most one credit, a fault or departure as its cause, and no billed result that a present client cannot get.
 - Two histories on real processes had 38,402 tickets, 107 faults and 55 credits. No credited result was delivered, and no billed one was refused with `result_expired` or `result_unavailable` for good before any delivery.
+
+## Overload
+
+One run of `corvane.yaml` on a starved host failed P6. The reproduction had 8,600 requests/s on 3 cores, a tenth duplicated and a fifth replayed, four kills of workers, and each process stopped at random for 15% of the time.
+All three runs that collapsed had `wrong_credit` (1, 5 and 1). A gateway wrote the result, and its confirmation took 1.4 to 7 s among an election each second. Meanwhile the worker crashed and returned,
+and another gateway's read found the result absent. The simulation had assumed that a healthy gateway confirms within 1.1 s.
+
+The credit of an absent result now waits until each gateway has echoed a barrier, which it does after all its earlier confirmations. Five runs with it had no `wrong_credit`, and 250 credits.
+
+| Option | Result |
+|---|---|
+| Wait only for the ticket's gateways. Not built | The log names neither duplicates nor readers, so a new leader would not know them |
+| Wait 30 s for a silent gateway, and answer `result_unavailable` meanwhile | **Failed** in 46 of 300 simulated seeds: a healed cluster gave no final answer. The wait is 5 s, and the client waits too |
+| End the client's wait at `request_timeout`, or at the end of the request ID's retention | **Failed** in 4 seeds, with 2 s for each |
+
+The cost is a varint in each batch and reply, a round trip to all gateways for each lost result, and about 160 lines. A read that the crashed worker had answered, and that its gateway handles only after the barrier, can still race.
+
+The same runs showed that overload caused writes: a result was stored when its acknowledgement was 3 s late. It now waits up to 30 s while its gateway sends any frame.
+In three collapsed runs, 19,418, 35,953 and 1,995 results were postponed so, and 2,881, 22,682 and 1,898 late ones were still written, since a gateway without a leader sends nothing.
+Two alternating pairs showed no gain in throughput above the noise. The largest gateway, guard and worker had 105, 349 and 89 MiB, against 103, 395 and 56 MiB in 0.3.1.

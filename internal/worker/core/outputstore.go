@@ -285,7 +285,7 @@ func (s *outputStore) applyExtension(stored *output) {
 func (s *outputStore) removeExpired(now protocol.Time, oldest protocol.Window) {
 	for expired := s.expiries.PopExpired(now); expired != nil; expired = s.expiries.PopExpired(now) {
 		s.applyExtension(expired)
-		s.queueWrite(expired)
+		s.queueUnacknowledgedWrite(now, expired)
 		switch {
 		case expired.keepUntil > now:
 			s.scheduleCheck(expired, expired.keepUntil)

@@ -14,8 +14,10 @@ import (
 // operations, and its driver carries them out. A location is the driver's name of a store, or "" for none.
 
 const (
-	// storeDelay is the time after a completion without its Ack at which the gateway counts as gone.
+	// storeDelay is the silence after a completion without its Ack at which the gateway counts as gone.
 	storeDelay = 3 * time.Second
+	// maxStoreDelay applies to a gateway that is not silent. Overload delays all its Acks, and must add no writes.
+	maxStoreDelay = protocol.DeliveryTimeout
 	// objectOverheadBytes is charged for a stored result, so that small ones exhaust no disk's blocks or inodes.
 	objectOverheadBytes = 8 << 10
 )
@@ -100,6 +102,16 @@ func (s *outputStore) queueWrite(stored *output) {
 		stored.hasPendingWrite = true
 		s.unstoredCount++
 		s.writes = append(s.writes, stored.key)
+	}
+}
+
+// queueUnacknowledgedWrite stores an output whose Ack is late, or postpones that while its gateway sends other frames.
+func (s *outputStore) queueUnacknowledgedWrite(now protocol.Time, stored *output) {
+	if session := stored.session; session != nil && !session.isClosed() && stored.uncommittedSince != 0 {
+		stored.storeAt = min(session.receivedAt.Add(storeDelay), stored.uncommittedSince.Add(maxStoreDelay))
+	}
+	if min(stored.storeAt, stored.keepUntil) <= now {
+		s.queueWrite(stored)
 	}
 }
 

@@ -122,6 +122,23 @@ func TestResultIsStoredWhenItsClientGoesAfterTheCompletion(t *testing.T) {
 	}
 }
 
+func TestLateAckOfALiveGatewayCausesNoWrite(t *testing.T) {
+	for liveSeconds, silence := range map[int]time.Duration{10: 3 * time.Second, 29: time.Second} {
+		f := newStoringFixture()
+		f.sendDispatch(1, withWaitingClient)
+		f.advanceTime(time.Second)
+		f.completeJob(1)
+		for range liveSeconds {
+			f.advanceTime(time.Second)
+			require.NoError(t, f.host.HandleGatewayFrame(f.now, f.Session, protocol.FramePing, nil))
+		}
+		f.advanceTime(silence - time.Millisecond)
+		require.Zero(t, f.host.CountUnstoredResults())
+		f.advanceTime(time.Millisecond)
+		require.EqualValues(t, 1, f.takeWrite(t).Name.Ticket)
+	}
+}
+
 func TestJobThatWaitsForTheStoreFailsUnbilled(t *testing.T) {
 	for cause, stop := range map[protocol.Code]func(*fixture){
 		protocol.CodeTimeout:    func(f *fixture) { f.advanceTime(time.Hour) },

@@ -41,6 +41,8 @@ type Session struct {
 	// probedAt is the time of the latest Ping, or 0 if any frame has followed it. silence is the result of probeGateway.
 	probedAt protocol.Time
 	silence  time.Duration
+	// receivedAt is the time of the gateway's latest frame.
+	receivedAt protocol.Time
 }
 
 // NewSession returns the state of a new connection.
@@ -91,7 +93,7 @@ func (emptyPayload) Code(*codec.Coder) {}
 
 // HandleGatewayFrame decodes and handles a frame from a gateway. After an error, close the connection.
 func (h *Host) HandleGatewayFrame(now protocol.Time, session *Session, frame protocol.Frame, payload []byte) error {
-	session.probedAt = 0
+	session.probedAt, session.receivedAt = 0, now
 	switch frame {
 	case protocol.FrameDispatch:
 		session.decoder = codec.NewDecoder(payload)
