@@ -54,7 +54,9 @@ func (h *holdHandler) handleWatch(from *session, watch *protocol.Watch, archived
 	}
 	if unsettled := h.settler.findAbsent(watch.Ticket); unsettled != nil { // Its request ID may expire during the barrier.
 		h.settler.describeClosed(h.sessions.addUpdate(from, watch.Handle), &unsettled.Entry, false)
-	} else if open := h.tickets.find(watch.Ticket); open != nil && watch.Assignment != 0 && watch.Assignment == open.assignment {
+		return
+	}
+	if open := h.tickets.find(watch.Ticket); open != nil && watch.Assignment != 0 && watch.Assignment == open.assignment {
 		h.addHolder(from, watch.Handle, open)
 	} else {
 		h.resumeHold(from, watch.Handle, watch.Ticket, h.admitter.FindPrior(watch.Key, archived))
