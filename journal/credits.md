@@ -27,6 +27,7 @@ in front of the first, so it survives eviction, snapshots and moves as any close
   raised the p99 of a decision to 250, 500 and 475 ms. With copy-on-write chunks it is 72, 53 and 86 ms, against 102, 117 and 176 ms without credits in alternating runs.
 - I let a new read clear the mark of a failed one, so that no credit overtakes a transfer. A review (by a model) showed that a polling client's ticket then expired during a read, uncredited.
   A ticket with a failed read no longer expires, and a failure after the retention is credited at once.
+- The leader's retention ran through an outage of the gateways, while the worker's paused, so a loss after the outage found a settled ticket. It now restarts after an outage, as after an election. An exact pause would need a time for each ticket.
 - The simulation first allowed 33 s for a dead gateway's credit. A transfer of the leadership restarts the 30 s, because the new leader cannot know when its predecessor last renewed the lease.
 - A poll of the socket was once rejected for finding a disconnect after a pause, because it shows no HTTP/2 reset. It works together with a wait until the connection's earlier frames are handled.
   A half-close counts as a disconnect, as it does when it is read, and nothing is written, so it earns no output.

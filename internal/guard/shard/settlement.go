@@ -46,6 +46,9 @@ type settler struct {
 	sweepIndex     int
 	// absent has the tickets whose results no worker has. It may have settled ones until the end of a sweep.
 	absent map[protocol.DecisionID]barrier
+	// outageEndedAt is the elapsed time at which no client could last fetch a result. sweptAt is the previous step's now.
+	outageEndedAt time.Duration
+	sweptAt       protocol.Time
 }
 
 // handleSettlements applies a batch's statements about the responses that have ended.
@@ -114,9 +117,19 @@ func (s *settler) creditTicket(unsettled *ledger.Unsettled, cause protocol.Code)
 	s.evictor.evictIfFull()
 }
 
+// recordOutage detects the outages that pause a worker's retention. Even an idle gateway keeps its session.
+func (s *settler) recordOutage() {
+	if len(s.sessions.ordered) == 0 || s.step.now.Sub(s.sweptAt) > protocol.SessionTimeout ||
+		s.step.catalog.Restore.Suspension.CoversAPIKeys() {
+		s.outageEndedAt = s.step.elapsed
+	}
+	s.sweptAt = s.step.now
+}
+
 // sweepTickets reviews the share of the unsettled tickets that is due after step. It goes from the last to the
 // first, so the ticket that replaces a removed one has already been reviewed, or is new.
 func (s *settler) sweepTickets(step time.Duration) {
+	s.recordOutage()
 	count := s.ledger.GetUnsettledCount()
 	dueCount := min(int(int64(min(count, maxSweptTickets))*int64(step)/int64(settlementSweepPeriod))+1, count)
 	var expired []protocol.DecisionID
@@ -154,7 +167,8 @@ func (s *settler) reviewTicket(unsettled *ledger.Unsettled) (cause protocol.Code
 	case unsettled.IsUnavailable:
 		return protocol.CodeNone, false
 	// The retention does not run while no client could fetch the result, or a client repeats a read that has failed.
-	case holder.isLost, unsettled.FirstUnavailableAt != 0:
+	// It restarts after an outage, and so covers whatever remains of the worker's.
+	case holder.isLost, unsettled.FirstUnavailableAt != 0, age > retention && s.step.elapsed-s.outageEndedAt <= retention:
 		return protocol.CodeNone, unsettled.CompletedAt.Window() < s.step.catalog.GetRetentionWatermark(s.step.now)
 	default:
 		return protocol.CodeNone, min(age, s.step.elapsed-holder.foundAt) > retention

@@ -257,9 +257,9 @@ func TestPollingClientOfAnUnavailableResultIsCredited(t *testing.T) {
 
 func TestUnfetchedResultSettlesAfterItsRetention(t *testing.T) {
 	f, _ := newCompletedFixture(t, false)
-	f.run(resultRetention - time.Second)
+	f.runWithGateway(2, resultRetention-time.Second)
 	require.Equal(t, 1, f.committed.GetUnsettledCount())
-	f.run(3 * time.Second)
+	f.runWithGateway(2, 3*time.Second)
 	require.Zero(t, f.committed.GetUnsettledCount())
 	f.requireBilled()
 }
