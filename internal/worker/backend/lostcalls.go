@@ -1,11 +1,12 @@
 package backend
 
 import (
+	"context"
+	"regexp"
 	"time"
 
-	"github.com/tidwall/gjson"
-
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/worker/core"
 )
 
 // A probe shows that the server works, and nothing about another request. This file judges each call by its own
@@ -18,13 +19,16 @@ const (
 	weakEvidenceFactor = 3
 )
 
-// getLastProgress returns the time of the call's latest content, batch of its prompt or part, or else its start.
+// nonEmptyQueuePattern matches a positive gauge of the requests that wait within vLLM or SGLang, preempted ones too.
+var nonEmptyQueuePattern = regexp.MustCompile(`(?m)^(vllm:num_requests_waiting|sglang:num_queue_reqs)(\{.*\})? [1-9]`)
+
+// getLastProgress returns the time of the call's latest choice, batch of its prompt or part, or else its start.
 func (c *call) getLastProgress() protocol.Time { return max(c.start, c.lastContent, c.lastPart) }
 
 // showsTokens reports whether the server sends each token of the call as it generates it.
 func (c *call) showsTokens() bool {
 	request := c.getRequest()
-	return request.isStream && !request.hasTools && gjson.GetBytes(request.body, "include_reasoning").Type != gjson.False
+	return request.isStream && !request.hasTools && !request.hidesTokens
 }
 
 // hasExceededOutputTime reports whether the call has run for longer than its prompt and its token limit can explain.
@@ -33,7 +37,36 @@ func (b *Backend) hasExceededOutputTime(now protocol.Time, c *call) bool {
 		return false
 	}
 	maxTokenTime := overdueFactor * b.profile.Load().probeTime
-	return now.Sub(c.start).Seconds() > maxTokenTime.Seconds()*float64(c.job.Size.MaxTokens)+b.getPromptTime(c).Seconds()
+	runTime := now.Sub(max(c.start, c.queuedAt))
+	return runTime.Seconds() > maxTokenTime.Seconds()*float64(c.job.Size.MaxTokens)+b.getPromptTime(c).Seconds()
+}
+
+// checkServerQueue sets queuedAt or dequeuedAt of each silent call that may still wait within the server.
+func (b *Backend) checkServerQueue(ctx context.Context) {
+	if source := b.profile.Load().progress; source != progressVLLM && source != progressSGLang {
+		return
+	}
+	var silentCalls []*call
+	b.driver.Update(func(now protocol.Time, _ *core.Host) {
+		for c := range b.calls {
+			if progress := c.getLastProgress(); c.dequeuedAt <= progress && now.Sub(progress) >= b.config.LostTimeout/2 {
+				silentCalls = append(silentCalls, c)
+			}
+		}
+	})
+	if len(silentCalls) == 0 {
+		return
+	}
+	hasQueue := nonEmptyQueuePattern.MatchString(b.fetchStatus(ctx, "/metrics"))
+	b.driver.Update(func(now protocol.Time, _ *core.Host) {
+		for _, c := range silentCalls {
+			if hasQueue {
+				c.queuedAt = now
+			} else {
+				c.dequeuedAt = now
+			}
+		}
+	})
 }
 
 // closeLostCalls fails each call that the server has lost, or that waits for a withdrawn server.
@@ -66,7 +99,7 @@ func (b *Backend) findLossEvidence(now protocol.Time, c *call, prefillTime time.
 	timeout, longTimeout := b.config.LostTimeout+prefillTime, weakEvidenceFactor*b.config.LostTimeout+prefillTime
 	// One stall of the whole server overtakes a call at most at its end, so the overtaking must have lasted.
 	isOvertaken := c.overtakenAt > progress && b.lastServedStart.Sub(c.overtakenAt) >= b.config.LostTimeout/4
-	silence := b.lastServedStart.Sub(progress)
+	silence := b.lastServedStart.Sub(max(progress, c.queuedAt))
 	switch {
 	case b.problem != nil && showsTokens && now.Sub(max(progress, b.withdrawnAt)) >= timeout,
 		b.problem != nil && now.Sub(max(progress, b.withdrawnAt, b.lastJobProgress)) >= longTimeout:

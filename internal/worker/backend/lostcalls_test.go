@@ -71,12 +71,14 @@ func TestLostRequestFailsOnAHealthyServer(t *testing.T) {
 
 func TestLongRequestIsNotLost(t *testing.T) {
 	for name, test := range map[string]struct{ path, page, body string }{
-		"no limit":         {"", "", `{}`},
-		"within its limit": {"", "", `{"max_tokens":100000}`},
-		"tool call":        {"", "", `{"stream":true,"tools":[{}]}`},
-		"hidden reasoning": {"", "", `{"stream":true,"include_reasoning":false}`},
-		"long prompt":      {"", "", `{"stream":true,"prompt":"` + strings.Repeat("a", 1<<20) + `"}`},
-		"llama.cpp prompt": {"/slots", `[{"is_processing":true}]`, `{}`},
+		"no limit":           {"", "", `{}`},
+		"within its limit":   {"", "", `{"max_tokens":100000}`},
+		"tool call":          {"", "", `{"stream":true,"tools":[{}]}`},
+		"hidden reasoning":   {"", "", `{"stream":true,"include_reasoning":false}`},
+		"buffered reasoning": {"", "", `{"stream":true,"stream_reasoning":false}`},
+		"beam search":        {"", "", `{"stream":true,"use_beam_search":true}`},
+		"long prompt":        {"", "", `{"stream":true,"prompt":"` + strings.Repeat("a", 1<<20) + `"}`},
+		"llama.cpp prompt":   {"/slots", `[{"is_processing":true}]`, `{}`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -87,6 +89,53 @@ func TestLongRequestIsNotLost(t *testing.T) {
 			require.Zero(t, server.closedCount.Load())
 		})
 	}
+}
+
+// A server with priorities or several engines can serve later requests while one waits in its queue.
+func TestQueuedRequestIsLostOnlyAfterTheQueueIsEmpty(t *testing.T) {
+	for name, format := range map[string]string{
+		"vLLM":   "vllm:generation_tokens_total %d\nvllm:num_requests_waiting{engine=\"0\"} %d.0\n",
+		"SGLang": "sglang:generation_tokens_total %d\nsglang:num_queue_reqs{model_name=\"a b\"} %d.0\n",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var tokenCount, waitingCount atomic.Int64
+			waitingCount.Store(1)
+			server, config := startSilentServer(t, map[string]http.HandlerFunc{
+				"/metrics": func(writer http.ResponseWriter, _ *http.Request) {
+					fmt.Fprintf(writer, format, tokenCount.Add(1), waitingCount.Load())
+				},
+			})
+			f := startFixture(t, config, 2, 0)
+			f.submitRequest(protocol.EndpointChatCompletions, `{"stream":true}`)
+			isClosedAfterProbe := func() bool {
+				f.Update(func(protocol.Time, *core.Host) { f.backend.requestProbe() })
+				return server.closedCount.Load() > 0
+			}
+			require.Never(t, isClosedAfterProbe, 2*weakEvidenceFactor*testLostTimeout, 10*time.Millisecond)
+			waitingCount.Store(0)
+			require.Eventually(t, isClosedAfterProbe, 30*time.Second, 10*time.Millisecond)
+		})
+	}
+}
+
+// With ignore_eos a model can generate only special tokens, whose events have no text.
+func TestStreamOfTokensWithoutTextIsNotLost(t *testing.T) {
+	t.Parallel()
+	server, config := startEngine(t, "")
+	config.URL = startMock(t, func(writer http.ResponseWriter, request *http.Request) {
+		readBody(request)
+		const event = `data: {"choices":[{"index":0,"delta":{"content":%q},"finish_reason":%s}]}` + "\n\n"
+		writeFlushed(writer, fmt.Sprintf(event, "answer", "null"))
+		for range 2 * weakEvidenceFactor * 10 {
+			time.Sleep(testLostTimeout / 10)
+			writeFlushed(writer, fmt.Sprintf(event, "", "null"))
+		}
+		writeFlushed(writer, fmt.Sprintf(event, "", `"length"`)+"data: [DONE]\n\n")
+	}, map[string]http.HandlerFunc{probeRoute: server.serveProbe}).URL
+	config.LostTimeout = testLostTimeout
+	result, _ := startFixture(t, config, 2, 0).runChat(`{"stream":true,"ignore_eos":true}`)
+	require.True(t, result.Outcome.Billed, "cause %s", result.Outcome.Cause)
 }
 
 func TestRequestOnAWithdrawnServerFails(t *testing.T) {

@@ -135,6 +135,7 @@ func (b *Backend) runProgressChecks(ctx context.Context) {
 	var loadStart time.Time
 	var absentAt protocol.Time
 	for sleep(ctx, min(b.config.HealthInterval, b.config.StallTimeout/4)) {
+		b.checkServerQueue(ctx)
 		var isSilent, isWaiting, isLoaded bool
 		var checkedAt protocol.Time
 		b.driver.Update(func(now protocol.Time, _ *core.Host) {

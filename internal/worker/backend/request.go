@@ -25,6 +25,8 @@ type rewrittenRequest struct {
 	schemaBytes int
 	// hasTools says that the server may buffer a stream's output, to parse a tool call.
 	hasTools bool
+	// hidesTokens says that the server sends no event during the reasoning or a beam search.
+	hidesTokens bool
 	// ignoresClose says that the server would continue the request after its connection closed.
 	ignoresClose bool
 	// The fields below name the parts of a stream that the agent asked for and the tenant did not.
@@ -46,6 +48,8 @@ func (b *Backend) rewriteRequest(p *profile, c *call, body []byte) (request rewr
 		user:             strings.Clone(gjson.Parse(fields.getField("user")).Str),
 		choicesPerPrompt: max(gjson.Parse(fields.getField("n")).Int(), 1),
 		hasTools:         fields.hasValue("tools", "functions"),
+		hidesTokens: fields.getField("include_reasoning") == "false" || fields.getField("stream_reasoning") == "false" ||
+			fields.getField("use_beam_search") == "true",
 	}
 	streamOptions := fields.getField("stream_options")
 	if p.usesLlamaCppServer() && fields.hasGrammar() && !slices.Contains(b.config.ExtraFields, "grammar") {

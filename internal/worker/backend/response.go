@@ -245,6 +245,9 @@ func (r *relay) handleEvent(data []byte) error {
 	if !summary.hasContent && r.isRepeatedRole(d) {
 		return nil
 	}
+	if !summary.hasContent && summary.choiceCount > 0 && r.firstToken != 0 { // A special token has no text.
+		r.backend.driver.Update(func(now protocol.Time, _ *core.Host) { r.call.lastPart = now })
+	}
 	changes := edits{
 		model:       r.backend.publicModelJSON,
 		dropUsage:   summary.choiceCount > 0 && r.request.hidesEventUsage,
