@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"runtime"
 	"strings"
 	"time"
 
@@ -22,6 +23,9 @@ const (
 	schemaTimeout = 2 * time.Second
 	// cancelledSchemaTimeout applies instead once the job is cancelled, because another job may wait for its slot.
 	cancelledSchemaTimeout = 20 * time.Millisecond
+	// schemaTimeSlice is how long that work runs before it yields. With the runtime's 10 ms, costly schemas in many slots
+	// would delay the event loop and the heartbeats.
+	schemaTimeSlice = 250 * time.Microsecond
 	// Ollama truncates a grammar to four times its schema's length, within these limits, and then crashes on it.
 	minOllamaGrammarBytes = 32 << 10
 	maxOllamaGrammarBytes = 1 << 20
@@ -43,6 +47,20 @@ func mayHaveSchema(body []byte) bool {
 	return false
 }
 
+// yieldingContext yields the processor in Err, which one goroutine calls between the steps of its work.
+type yieldingContext struct {
+	context.Context
+	resumedAt time.Time
+}
+
+func (y *yieldingContext) Err() error {
+	if time.Since(y.resumedAt) >= schemaTimeSlice {
+		runtime.Gosched()
+		y.resumedAt = time.Now()
+	}
+	return y.Context.Err()
+}
+
 // runSchemaWork returns net.ErrClosed if work has failed after the job's cancellation ended its context.
 func (c *call) runSchemaWork(work func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(context.Background(), schemaTimeout)
@@ -50,7 +68,7 @@ func (c *call) runSchemaWork(work func(context.Context) error) error {
 	if c.schemaContext != nil {
 		defer context.AfterFunc(c.schemaContext, func() { time.AfterFunc(cancelledSchemaTimeout, cancel) })()
 	}
-	err := work(ctx)
+	err := work(&yieldingContext{ctx, time.Now()})
 	if err != nil && errors.Is(ctx.Err(), context.Canceled) {
 		return net.ErrClosed
 	}

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"net"
 	"regexp"
+	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -317,6 +319,24 @@ func TestCancellationEndsAValidation(t *testing.T) {
 	choices := gjson.Parse(`[{"text":"[[[[[[[[[[1]]]]]]]]]]"}]`)
 	c.cancelSchemaWork()
 	require.ErrorIs(t, request.validator.validateChoices(c, choices), net.ErrClosed)
+}
+
+// The runtime preempts a goroutine only after 10 ms, so these turns would exceed schemaTimeout.
+func TestSchemaWorkYieldsToOtherGoroutines(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	var hasFinished atomic.Bool
+	go func() {
+		for range 300 {
+			runtime.Gosched()
+		}
+		hasFinished.Store(true)
+	}()
+	require.NoError(t, new(call).runSchemaWork(func(ctx context.Context) (err error) {
+		for err == nil && !hasFinished.Load() {
+			err = ctx.Err()
+		}
+		return err
+	}))
 }
 
 func TestEachChoiceOfALlamaCppChatIsValidated(t *testing.T) {
