@@ -15,6 +15,8 @@ Each call has its own last progress. It fails only with evidence besides its dur
 | Fail a call once a later request was served | A stall of the whole server can end with a probe's answer just before the call's next token. So the overtaking must last for a quarter of `--lost-timeout` |
 | Constant counters alone | llama.cpp's `/slots` is constant during a prompt, so no slot may be processing. A failed read of the counters is no evidence |
 | `--hang-timeout` as the limit | 10 s is within a slow schema's compilation or a media download. The limit is 20 s, and 60 s if tokens are hidden or a slot is free |
+| Count a wait in the server's queue as silence | With priorities, several engines or SGLang's `lpm`, later requests overtake a healthy one. A silent call now counts as queued until the queue's gauge is first 0. A lost request waits longer on a server whose queue never empties |
+| Count only text as progress | With `ignore_eos` a model may generate only special tokens. The stream failed as lost, and its text was free. After the first content, each event of an unfinished generation counts |
 | Withdraw a full, silent server without counters | Any tenant's long unary requests would remove capacity. It is `unconfirmed` instead |
 
 A llama.cpp whose `/props` blocks counts as reloading only if it reported `is_sleeping` since its last output. An idle worker polls that. A request in the first 250 ms of a sleep can therefore fail after a reload of over 10 s.
@@ -30,6 +32,6 @@ We first discarded all such trials. Every server with instant outputs then got t
 ## Cost
 
 - A server that loads on demand without showing it has 20 s instead of 2 minutes, unless `--lost-timeout` is raised. The two cases look the same.
-- A stream without a first token for 20 s, beyond its prompt's allowance, fails on a full worker that serves later requests.
+- A stream without a first token for 20 s, beyond its prompt's allowance, fails on a full worker that serves later requests and shows no queue.
 - A unary request without a limit, lost while the server runs others, still waits for `request_timeout`.
 - `lostcalls.go` has 122 lines, of which 35 moved from `monitor.go`. Nothing was added to a request's path but one assignment.

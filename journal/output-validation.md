@@ -50,6 +50,8 @@ One core of a shared machine, three runs of `go test -bench . ./internal/worker/
 | The worst of 14 hostile schemas | 0.8 s to prepare, 2.15 s to validate, 66 MB for the process |
 
 The work runs off the event loop, in the request's slot. A cancellation ends it after 20 ms and the current step, which took up to 0.8 s for a hostile schema.
+It yields the processor every 250 µs. Beside 4, 16 and 64 hostile validations on two cores, another goroutine's wake-up took 29, 92 and 455 ms on average without that, and 1, 3 and 11 ms with it.
+A semaphore would instead make ordinary outputs wait for hostile ones. One match of a pattern does not yield.
 There is no cache, because these servers take far longer for a request.
 
 A model with random output finished 146 outputs of ten zod and pydantic models on both servers. zod accepted 85 of 85, and pydantic 45 of 61: in the other 16, an `HttpUrl` had another scheme, which its schema does not state, and in 4 of those a duration also overflowed.

@@ -57,8 +57,8 @@ type call struct {
 	// contentEventCount counts the events with generated content, and lastContent is the time of the latest.
 	contentEventCount uint32
 	lastContent       protocol.Time
-	// lastPart is the time of the latest recordPart or choice without content. overtakenAt is when a later request was
-	// first seen to get output during the call's silence.
+	// lastPart is the time of the latest recordPart. overtakenAt is when a later request was first seen to get output
+	// during the call's silence.
 	lastPart, overtakenAt protocol.Time
 	// During the call's silence, the server's queue was non-empty until queuedAt, and first empty at dequeuedAt.
 	queuedAt, dequeuedAt protocol.Time

@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net/http"
@@ -30,6 +31,8 @@ type fixture struct {
 	priority protocol.Priority
 	tenant   protocol.TenantID
 	preempts bool
+	// timeout, unless 0, replaces their Assignment.Timeout.
+	timeout time.Duration
 
 	mutex   sync.Mutex
 	host    *core.Host
@@ -145,6 +148,7 @@ func (f *fixture) submitRequest(endpoint protocol.Endpoint, body string) uint64 
 	dispatch.Stream = gjson.Get(body, "stream").Bool()
 	dispatch.Assignment.Priority = f.priority
 	dispatch.Assignment.Preempt = f.preempts
+	dispatch.Assignment.Timeout = cmp.Or(f.timeout, dispatch.Assignment.Timeout)
 	promptCount := max(gjson.Get(body, "prompt.#").Uint(), 1)
 	if gjson.Get(body, "prompt.0").Type == gjson.Number {
 		promptCount = 1

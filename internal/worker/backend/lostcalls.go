@@ -22,7 +22,7 @@ const (
 // nonEmptyQueuePattern matches a positive gauge of the requests that wait within vLLM or SGLang, preempted ones too.
 var nonEmptyQueuePattern = regexp.MustCompile(`(?m)^(vllm:num_requests_waiting|sglang:num_queue_reqs)(\{.*\})? [1-9]`)
 
-// getLastProgress returns the time of the call's latest choice, batch of its prompt or part, or else its start.
+// getLastProgress returns the time of the call's latest content, batch of its prompt or part, or else its start.
 func (c *call) getLastProgress() protocol.Time { return max(c.start, c.lastContent, c.lastPart) }
 
 // showsTokens reports whether the server sends each token of the call as it generates it.

@@ -120,7 +120,7 @@ func TestQueuedRequestIsLostOnlyAfterTheQueueIsEmpty(t *testing.T) {
 }
 
 // With ignore_eos a model can generate only special tokens, whose events have no text.
-func TestStreamOfTokensWithoutTextIsNotLost(t *testing.T) {
+func TestStreamOfTokensWithoutTextIsNeitherLostNorFree(t *testing.T) {
 	t.Parallel()
 	server, config := startEngine(t, "")
 	config.URL = startMock(t, func(writer http.ResponseWriter, request *http.Request) {
@@ -134,8 +134,14 @@ func TestStreamOfTokensWithoutTextIsNotLost(t *testing.T) {
 		writeFlushed(writer, fmt.Sprintf(event, "", `"length"`)+"data: [DONE]\n\n")
 	}, map[string]http.HandlerFunc{probeRoute: server.serveProbe}).URL
 	config.LostTimeout = testLostTimeout
-	result, _ := startFixture(t, config, 2, 0).runChat(`{"stream":true,"ignore_eos":true}`)
+	f := startFixture(t, config, 2, 0)
+	result, _ := f.runChat(`{"stream":true,"ignore_eos":true}`)
 	require.True(t, result.Outcome.Billed, "cause %s", result.Outcome.Cause)
+
+	f.timeout = 2 * weakEvidenceFactor * testLostTimeout
+	result, _ = f.runChat(`{"stream":true,"ignore_eos":true}`)
+	require.Equal(t, protocol.CodeTimeout, result.Outcome.Cause)
+	require.True(t, result.Outcome.Billed)
 }
 
 func TestRequestOnAWithdrawnServerFails(t *testing.T) {

@@ -245,9 +245,6 @@ func (r *relay) handleEvent(data []byte) error {
 	if !summary.hasContent && r.isRepeatedRole(d) {
 		return nil
 	}
-	if !summary.hasContent && summary.choiceCount > 0 && r.firstToken != 0 { // A special token has no text.
-		r.backend.driver.Update(func(now protocol.Time, _ *core.Host) { r.call.lastPart = now })
-	}
 	changes := edits{
 		model:       r.backend.publicModelJSON,
 		dropUsage:   summary.choiceCount > 0 && r.request.hidesEventUsage,
@@ -262,7 +259,9 @@ func (r *relay) handleEvent(data []byte) error {
 		r.usageEvent = append(r.usageEvent[:0], scratch.edited...)
 		return nil
 	}
-	r.emitEvent(scratch.edited, summary.hasContent)
+	// The event of a special token has no text, but shows that the server still generates.
+	isTextlessToken := r.firstToken != 0 && summary.choiceCount > 0 && r.counter.unfinishedCount > 0
+	r.emitEvent(scratch.edited, summary.hasContent || isTextlessToken)
 	return nil
 }
 
