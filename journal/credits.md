@@ -66,7 +66,7 @@ One run of `corvane.yaml` on a starved host failed P6. The reproduction had 8,60
 All three runs that collapsed had `wrong_credit` (1, 5 and 1). A gateway wrote the result, and its confirmation took 1.4 to 7 s among an election each second. Meanwhile the worker crashed and returned,
 and another gateway's read found the result absent. The simulation had assumed that a healthy gateway confirms within 1.1 s.
 
-The credit of an absent result now waits until each gateway has echoed a barrier, which it does after all its earlier confirmations. Five runs with it had no `wrong_credit`, and 250 credits.
+The credit of an absent result now waits until each gateway has echoed a barrier, which it does after all its earlier confirmations. Eight runs with it, four of which collapsed, had no `wrong_credit`, and 250 credits. Three of those four had no credit at all.
 
 | Option | Result |
 |---|---|
