@@ -72,7 +72,7 @@ func TestRetryAfterARestartWithSteppedClocksGetsItsFirstTicket(t *testing.T) {
 
 func TestRetryAfterAStepOfAllClocksGetsItsFirstTicket(t *testing.T) {
 	t.Parallel()
-	for step, direction := range map[time.Duration]string{48 * time.Hour: "ahead of", -48 * time.Hour: "behind"} {
+	for _, step := range []time.Duration{48 * time.Hour, -48 * time.Hour} {
 		t.Run(step.String(), func(t *testing.T) {
 			c := startDev(t, t.TempDir(), "--gateways", "1", "--workers", "1")
 			// The shard then prunes every 5 s.
@@ -83,8 +83,10 @@ func TestRetryAfterAStepOfAllClocksGetsItsFirstTicket(t *testing.T) {
 			}
 			steppedAt := time.Now()
 			c.waitForStatus(func(status admin.Status) bool {
-				return time.Since(steppedAt) > 11*time.Second && slices.ContainsFunc(status.Warnings,
-					func(warning string) bool { return strings.Contains(warning, direction+" cluster time") })
+				hasStepped := time.Until(status.Time) > step-time.Minute
+				hasWarning := slices.ContainsFunc(status.Warnings,
+					func(warning string) bool { return strings.Contains(warning, "behind cluster time") })
+				return time.Since(steppedAt) > 11*time.Second && hasStepped && hasWarning == (step < 0)
 			})
 			require.Equal(t, ticket, c.fetchTicket("key"))
 			c.fetchTicket(ulid.Make().String())

@@ -70,9 +70,9 @@ func (n *Node) ExecuteControl(
 
 // GetShardStats returns the local replica's counts, or nil if the shard is not hosted here.
 func (n *Node) GetShardStats(shard protocol.ShardID) (summary *stats.Summary) {
-	gateways, now := n.GetCatalog().Gateways, n.Now().Window()
+	current, now := n.GetCatalog(), n.Now().Window()
 	n.ReadShardStats(shard, func(counts *stats.Collector, state *ledger.Ledger) {
-		summary = counts.Summarize(state, gateways, now)
+		summary = counts.Summarize(state, current, now)
 	})
 	if summary != nil && n.hasLostAllLearners(shard) { // The log has the switch only after a request.
 		summary.LearnerFallback = true

@@ -49,7 +49,7 @@ func (t *clusterTime) advanceTo(passed protocol.Time) {
 	t.clock.AdvanceTo(t.getMonotonic(), passed)
 }
 
-func (t *clusterTime) steer(current *catalog.Catalog) (medianWall protocol.Time) {
+func (t *clusterTime) steer(current *catalog.Catalog) (medianWall protocol.Time, step time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	monotonic, wall := t.readClocks()

@@ -16,11 +16,14 @@ const (
 	// stepThreshold is how far behind the median cluster time may be before it steps forward.
 	stepThreshold = time.Second
 	// A correction of up to maxStagedCorrection is made at 1/stageDivisor of the elapsed time, and by at most
-	// maxStage at once, since a step ages every open request by its size. A larger one lasts for hours, and is
-	// likelier to be undone than completed, so it is slewed.
+	// maxStage at once, since a step ages every open request by its size. A larger one would last for hours, so it
+	// is a single step, which the catalog logs and ages exclude.
 	maxStagedCorrection = 30 * time.Minute
 	stageDivisor        = 4
 	maxStage            = 10 * time.Millisecond
+	// stepDelay is how long one leader must see such a correction before it steps. By then all readings are from after
+	// the wall clocks' step.
+	stepDelay = wallSampleLifetime
 	// slewDivisor limits a correction to 1/slewDivisor of the elapsed time.
 	slewDivisor = 20
 )
@@ -29,6 +32,8 @@ const (
 // caller serializes the other methods.
 type Clock struct {
 	offset atomic.Int64 // cluster time minus monotonic time, in microseconds; 0 until synchronized
+	// stepPendingFor is how long Steer has seen a correction above maxStagedCorrection without an interruption.
+	stepPendingFor time.Duration
 }
 
 // Now returns the cluster time at a monotonic reading, or 0 if the clock is not synchronized.
@@ -62,19 +67,34 @@ func (c *Clock) AdvanceTo(monotonic time.Duration, passed protocol.Time) {
 
 // Steer moves the control leader's clock toward the median of walls, which are
 // readings of the guards' wall clocks at the given monotonic time. elapsed is the
-// time since the previous call, and the clock never stays below minimum. Only an unsynchronized clock steps.
-func (c *Clock) Steer(monotonic, elapsed time.Duration, walls []protocol.Time, minimum protocol.Time) {
+// time since the previous call, and the clock never stays below minimum.
+// It returns the size of a step that is due, or 0. The caller logs that, and the commit advances every clock.
+func (c *Clock) Steer(
+	monotonic, elapsed time.Duration,
+	walls []protocol.Time,
+	minimum protocol.Time,
+) (step time.Duration) {
 	slices.Sort(walls)
 	// With an even count, any time between the two middle readings is a median.
 	lower, upper := walls[(len(walls)-1)/2], walls[len(walls)/2]
 	now := c.Now(monotonic)
 	correction := min(max(now, lower), upper).Sub(now)
-	if now == 0 {
-		now = lower
-	} else if correction > stepThreshold && correction <= maxStagedCorrection {
-		now = now.Add(min(elapsed/stageDivisor, maxStage))
+	if correction <= maxStagedCorrection || elapsed >= stepDelay {
+		c.stepPendingFor = 0
 	} else {
+		c.stepPendingFor += elapsed
+	}
+	switch {
+	case now == 0:
+		now, c.stepPendingFor = lower, 0
+	case c.stepPendingFor > stepDelay:
+		step, c.stepPendingFor = correction, 0
+	case correction > maxStagedCorrection:
+	case correction > stepThreshold:
+		now = now.Add(min(elapsed/stageDivisor, maxStage))
+	default:
 		now = now.Add(min(max(correction, -elapsed/slewDivisor), elapsed/slewDivisor))
 	}
 	c.offset.Store(int64(max(now, minimum).Add(-monotonic)))
+	return step
 }

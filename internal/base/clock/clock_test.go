@@ -38,7 +38,7 @@ func TestSteerFollowsTheMedian(t *testing.T) {
 		"one clock far ahead":       {[]time.Duration{0, 0, time.Hour}, 0},
 		"one of two far ahead":      {[]time.Duration{0, time.Hour}, 0},
 		"one of two far behind":     {[]time.Duration{0, -time.Hour}, 0},
-		"majority far ahead slews":  {[]time.Duration{0, time.Hour, time.Hour}, 5 * time.Millisecond},
+		"majority far ahead waits":  {[]time.Duration{0, time.Hour, time.Hour}, 0},
 		"majority minutes ahead":    {[]time.Duration{0, 10 * time.Minute, 10 * time.Minute}, 10 * time.Millisecond},
 		"majority just ahead slews": {[]time.Duration{0, time.Second / 2, time.Second / 2}, 5 * time.Millisecond},
 		"majority behind slews":     {[]time.Duration{0, -time.Hour, -time.Hour}, -5 * time.Millisecond},
@@ -79,4 +79,22 @@ func TestSteerNeverStartsBeforeTheLog(t *testing.T) {
 	var leader clock.Clock
 	leader.Steer(0, 0, []protocol.Time{epoch}, epoch.Add(time.Minute))
 	require.Equal(t, epoch.Add(time.Minute), leader.Now(0))
+}
+
+func TestSteerReturnsALargeStepOnceItHasLastedASecond(t *testing.T) {
+	const interval = 100 * time.Millisecond
+	var leader clock.Clock
+	leader.Steer(0, 0, []protocol.Time{epoch}, 0)
+	var monotonic time.Duration
+	getStep := func(offset time.Duration) time.Duration {
+		monotonic += interval
+		return leader.Steer(monotonic, interval, []protocol.Time{epoch.Add(monotonic + offset)}, 0)
+	}
+	require.Zero(t, getStep(time.Hour))
+	require.Zero(t, getStep(0))
+	for range time.Second / interval {
+		require.Zero(t, getStep(time.Hour))
+	}
+	require.Equal(t, time.Hour, getStep(time.Hour))
+	require.Equal(t, epoch.Add(monotonic), leader.Now(monotonic), "the clock has stepped before the commit")
 }

@@ -51,13 +51,13 @@ func (c *GuardClock) ObservePong(
 // of voterCount guards, so that one wrong wall clock cannot set cluster time. A round trip only
 // bounds a peer's reading, and the value nearest to ownWall is used: on a saturated machine the
 // two directions differ by hundreds of milliseconds, so the midpoint would move clocks that agree.
-// It returns the lower median of the readings, or ownWall without a majority.
+// It returns the lower median of the readings, or ownWall without a majority, and the result of Steer.
 func (c *GuardClock) SteerToMedian(
 	monotonic time.Duration,
 	ownWall protocol.Time,
 	voterCount int,
 	minimum protocol.Time,
-) protocol.Time {
+) (medianWall protocol.Time, step time.Duration) {
 	walls := []protocol.Time{ownWall}
 	for _, sample := range c.walls {
 		if monotonic-sample.received < wallSampleLifetime {
@@ -68,10 +68,10 @@ func (c *GuardClock) SteerToMedian(
 		}
 	}
 	if len(walls) <= voterCount/2 {
-		return ownWall
+		return ownWall, 0
 	}
-	c.Steer(monotonic, min(monotonic-c.lastSteered, time.Second), walls, minimum)
+	step = c.Steer(monotonic, min(monotonic-c.lastSteered, stepDelay), walls, minimum)
 	c.lastSteered = monotonic
 	slices.Sort(walls)
-	return walls[(len(walls)-1)/2]
+	return walls[(len(walls)-1)/2], step
 }

@@ -109,7 +109,7 @@ func (m *Machine) countLateResponse(request *Request) {
 	if responseTime == 0 && (!request.Attempt.Stream || !request.HasOutput || request.abandoned) {
 		responseTime = cmp.Or(request.abandonedAt, m.clock.Now(m.now))
 	}
-	if responseTime != 0 && responseTime.Sub(request.Attempt.Arrival) > deadline {
+	if responseTime != 0 && m.getTimeSinceArrival(request, responseTime) > deadline {
 		request.session.counter.addLateResponse(protocol.LateResponses{
 			Window:        status.Window,
 			Tenant:        request.Attempt.Tenant,
@@ -118,6 +118,11 @@ func (m *Machine) countLateResponse(request *Request) {
 			IsUnconfirmed: status.LoggedLatency == 0,
 		})
 	}
+}
+
+// getTimeSinceArrival returns the time from the arrival of request until end, without the online steps of cluster time.
+func (m *Machine) getTimeSinceArrival(request *Request, end protocol.Time) time.Duration {
+	return end.Sub(m.catalog.Clocks.ShiftTime(request.Attempt.Arrival, end))
 }
 
 // addLateResponse counts one response. key needs no Count.
@@ -240,7 +245,7 @@ func (m *Machine) takeLateStreams(s *session) (tickets []protocol.DecisionID) {
 			continue
 		}
 		contract := plan.FindContract(request.Attempt.Tenant, request.Attempt.Model)
-		if contract != nil && cmp.Or(request.firstContentTime, now).Sub(request.Attempt.Arrival) > contract.Deadline {
+		if contract != nil && m.getTimeSinceArrival(request, cmp.Or(request.firstContentTime, now)) > contract.Deadline {
 			request.isReportedLate = true
 			tickets = append(tickets, request.Status.Decision)
 		}

@@ -13,10 +13,10 @@ func listClockWarnings(guardName string, wallOffset time.Duration) []string {
 	if wallOffset.Abs() <= maxWallOffset {
 		return nil
 	}
-	direction, remedy := "behind", "fix it if it is wrong"
+	direction := "behind"
 	if wallOffset > 0 {
-		direction, remedy = "ahead of", "fix it or, if it is right, stop all guards and start them again"
+		direction = "ahead of"
 	}
-	return []string{fmt.Sprintf("the wall clock of %s is %s %s cluster time, which dates windows and bills; %s",
-		guardName, wallOffset.Abs().Round(time.Second), direction, remedy)}
+	return []string{fmt.Sprintf("the wall clock of %s is %s %s cluster time, which dates windows and bills",
+		guardName, wallOffset.Abs().Round(time.Second), direction)}
 }

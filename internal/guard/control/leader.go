@@ -28,6 +28,8 @@ type Command func(current *catalog.Catalog, change *catalog.Change) error
 
 // Leader is the volatile state of one control leadership.
 type Leader struct {
+	// ClockStep is the step of cluster time that the next change makes. The caller sets it before each Step.
+	ClockStep time.Duration
 	// WallTime is the median of the guards' wall clocks before the step. If it is 0, cluster time replaces it.
 	WallTime protocol.Time
 
@@ -97,14 +99,14 @@ func (l *Leader) Step(
 	current := l.catalog
 	base := catalog.Change{
 		Version:   current.Version + 1,
-		Time:      max(now, current.Time),
+		Time:      max(now, current.Time).Add(l.ClockStep),
 		RenewedAt: current.RenewedAt,
 		Elapsed: (current.Elapsed + min(sinceLastChange, maxElapsedStep)).Truncate(
 			time.Microsecond,
 		),
 		LastWorkerID: current.LastWorkerID,
 	}
-	current.RecordClocks(&base, l.WallTime, sinceLastChange)
+	current.RecordClocks(&base, l.WallTime, sinceLastChange, l.ClockStep)
 	change := base
 	var leaseLimits []catalog.PendingDecrease
 	var err error

@@ -198,7 +198,7 @@ func (u *workerUpdates) putRenewed(previous *catalog.Worker, next catalog.Worker
 }
 
 func (l *Leader) updateWorkers(change *catalog.Change) {
-	switch gap := change.Time.Sub(l.catalog.Time); {
+	switch gap := change.Time.Sub(change.Clocks.ShiftTime(l.catalog.Time, change.Time)); {
 	case len(l.catalog.Workers) == 0:
 	case gap > outageGap:
 		l.workers.graceUntil = l.catalog.Elapsed + outageGrace

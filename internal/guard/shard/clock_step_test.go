@@ -17,7 +17,7 @@ func (f *fixture) runWithClocks(duration time.Duration) {
 	for range duration / shard.IdleTickInterval {
 		f.now = f.now.Add(shard.IdleTickInterval)
 		change := catalog.Change{Time: f.now, Elapsed: f.catalog.Elapsed + shard.IdleTickInterval}
-		f.catalog.RecordClocks(&change, f.now, shard.IdleTickInterval)
+		f.catalog.RecordClocks(&change, f.now, shard.IdleTickInterval, 0)
 		f.changeCatalog(change)
 		f.step(nil)
 	}
@@ -47,4 +47,27 @@ func TestRestartWithSteppedClocksAgesNoRequestIDOrTicket(t *testing.T) {
 	require.Less(t, f.committed.PruneThrough, closed.Window)
 	f.runWithClocks(retention / 2)
 	require.GreaterOrEqual(t, f.committed.PruneThrough, closed.Window)
+}
+
+func TestOnlineStepAgesNoAttemptOrLatency(t *testing.T) {
+	const step = 48 * time.Hour
+	f := newFixture(t, 2)
+	f.runWithClocks(time.Second)
+	open, inFlight := f.admit(1, "open"), f.newAttempt("in flight")
+
+	f.now = f.now.Add(step)
+	change := catalog.Change{Time: f.now, Elapsed: f.catalog.Elapsed}
+	f.catalog.RecordClocks(&change, f.now, 0, step)
+	f.changeCatalog(change)
+	admitted := f.send(1, protocol.ShardRequest{Attempts: []protocol.Attempt{inFlight}})[0]
+	require.Equal(t, protocol.Assured, admitted.Class)
+	require.Equal(t, f.now.Window(), admitted.Window)
+
+	closed := f.send(1, protocol.ShardRequest{Reports: []protocol.Report{
+		{Handle: open.Handle, Ticket: open.Decision, Assignment: open.Assignment.ID, Kind: protocol.ReportFinished},
+	}})[0]
+	require.Equal(t, protocol.StateClosed, closed.State)
+	require.Equal(t, protocol.CodeNone, closed.Outcome.Cause)
+	require.Equal(t, open.Window, closed.Window)
+	require.Less(t, closed.LoggedLatency, time.Second)
 }

@@ -155,11 +155,11 @@ func (s *supervisor) startFallback() {
 }
 
 // selectScheduler starts the first scheduler, or ends the fallback. It reports whether the scheduler is new.
-func (s *supervisor) selectScheduler(elapsed time.Duration) bool {
+func (s *supervisor) selectScheduler(elapsed time.Duration, mustReplace bool) bool {
 	needsFallback := elapsed < s.fallbackEnd || s.watchdog.hasHungCall()
 	_, isFallback := s.isolated.scheduler.(*fallbackScheduler)
 	isolated, newScheduler := s.isolated, s.newScheduler
-	if isolated.scheduler != nil && needsFallback == isFallback {
+	if isolated.scheduler != nil && needsFallback == isFallback && !mustReplace {
 		return false
 	}
 	isolated.finished = nil

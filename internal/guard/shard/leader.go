@@ -184,7 +184,9 @@ func (l *Leader) runStep(input *Input) {
 	if plans != nil || current.PlansVersion == l.ledger.PlansVersion {
 		header.LeaseUntil = max(header.LeaseUntil, current.GetLeaseEnd(l.config.Shard))
 	}
-	hasLease := input.Now != 0 && current.Version != 0 && header.Time <= header.LeaseUntil
+	// The previous leader may have seen a step of cluster time that this replica's catalog still lacks.
+	hasLease := input.Now != 0 && current.Version != 0 && header.Time <= header.LeaseUntil &&
+		header.Time.Sub(current.Time) < catalog.MinClockStep
 	if !hasLease {
 		l.handleBatch(input.Batch, hasLease)
 		return
@@ -247,7 +249,7 @@ func (l *Leader) endStep() {
 
 // setCatalog brings the volatile state and the scheduler up to date with the step's catalog.
 func (l *Leader) setCatalog(current *catalog.Catalog) {
-	previous := l.step.catalog
+	previous, previousTime := l.step.catalog, l.step.now
 	l.step.catalog = current
 	l.step.now = l.ledger.Time
 	l.admitter.Retention = current.Settings.RequestIDRetention
@@ -260,7 +262,9 @@ func (l *Leader) setCatalog(current *catalog.Catalog) {
 		l.settler.workersVersion++
 	}
 	l.scheduler.now = l.ledger.Time
-	isNew := l.supervisor.selectScheduler(l.step.elapsed)
+	// A scheduler holds cluster times, so a step of the clock needs a new one.
+	hasStepped := l.step.shiftTime(previousTime) != previousTime
+	isNew := l.supervisor.selectScheduler(l.step.elapsed, hasStepped)
 	if isNew || current != previous {
 		l.scheduler.call(func(scheduler Scheduler, now protocol.Time) { scheduler.SetCatalog(now, current) })
 	}

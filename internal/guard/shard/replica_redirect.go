@@ -55,7 +55,7 @@ func redirectUnknownKey(
 		// Only a leader knows whether an old timestamped ID has expired, and the ledger keeps only recent counts.
 		expiryWindow := max(committed.PruneThrough, query.Arrival.Add(-protocol.MaxAttemptAge).Window())
 		if query.EmbeddedWindow != 0 && query.EmbeddedWindow <= expiryWindow ||
-			query.Arrival < committed.Time.Add(-protocol.MaxAttemptAge) {
+			query.Arrival < committed.Time.Add(-protocol.MaxAttemptAge) || query.Redirect.Window > window {
 			return answer, false
 		}
 	}
@@ -67,6 +67,7 @@ func redirectUnknownKey(
 	if isAttempt {
 		attempt := protocol.Attempt{Tenant: tenant, Model: query.Model, Arrival: query.Arrival, Redirect: query.Redirect}
 		answer.Redirect = committed.NewRedirect(&attempt, next)
+		answer.Redirect.Window = window
 	}
 	return answer, true
 }

@@ -9,7 +9,7 @@ func (l *Leader) handleBatch(batch *Batch, hasLease bool) {
 	isUsable := hasLease && l.ledger.IsLookupComplete()
 	for index, request := range batch.Requests {
 		l.prefetcher.prefetchRequests(batch.Requests[index:])
-		from := l.sessions.acceptRequest(request, isUsable, l.step.elapsed)
+		from := l.sessions.acceptRequest(request, isUsable && l.shiftArrivals(request), l.step.elapsed)
 		if from != nil {
 			l.handleRequest(from, batch, index)
 		}

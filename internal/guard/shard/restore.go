@@ -87,7 +87,7 @@ func (r *restorer) restoreJob(open *ticket) {
 	open.job.Gateway = state.Gateway
 	open.job.Class = state.Class
 	open.job.Conforming = state.Conforming
-	open.job.Arrival = state.Arrival
+	open.job.Arrival = r.step.shiftTime(state.Arrival)
 	open.job.Features = newFeatures(account.Tenant, account.Model, state.Size, state.Stream, contract)
 }
 

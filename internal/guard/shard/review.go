@@ -179,7 +179,7 @@ func (r *reviewer) reviewUnassigned(open *ticket) {
 		r.enqueueOrDefer(open)
 	case !isHeld && open.queued:
 		r.withdrawJob(open)
-	case !isHeld && r.step.elapsed-open.heldAt >= resumeGrace && r.step.now.Sub(state.Arrival) >= takeoverGrace:
+	case !isHeld && r.step.elapsed-open.heldAt >= resumeGrace && r.step.getAge(state.Arrival) >= takeoverGrace:
 		r.assigner.failTicket(open, protocol.CodeGatewayLost)
 	}
 }

@@ -81,6 +81,7 @@ func (a *assigner) closeTicket(open *ticket, outcome *protocol.Outcome) {
 		// The DELETE came first, so a retry must not run the request.
 		outcome.Cause, outcome.BackendStatus = protocol.CodeCancelled, 0
 	}
+	a.step.excludeSteps(outcome, a.tickets.getState(open).Arrival)
 	logged := appendZero(&a.log.outcomes)
 	logged.IsKeyless, outcome.IsKeyless = outcome.IsKeyless, false
 	a.notifier.notifyOutcome(open, outcome)

@@ -85,7 +85,7 @@ func (r *replica) endTicket(id protocol.DecisionID, outcome protocol.Outcome) {
 }
 
 func (r *replica) summarize() *stats.Summary {
-	return r.counts.Summarize(r.state, r.gateways, r.now.Window())
+	return r.counts.Summarize(r.state, &catalog.Catalog{Gateways: r.gateways}, r.now.Window())
 }
 
 func (r *replica) getContract() *stats.Contract { return &r.summarize().Contracts[0] }

@@ -92,7 +92,8 @@ func (c *Counts) addOutcomes(other *Counts) {
 }
 
 // Summarize returns the counts while window now is open. state is the ledger that Apply gets.
-func (c *Collector) Summarize(state *ledger.Ledger, gateways catalog.Gateways, now protocol.Window) *Summary {
+func (c *Collector) Summarize(state *ledger.Ledger, current *catalog.Catalog, now protocol.Window) *Summary {
+	gateways := current.Gateways
 	summary := &Summary{Totals: c.Totals, CountedWindow: now - 1}
 	for _, gap := range c.listUncounted(gateways, now-CountingLag+1, now-1) {
 		summary.CountedWindow = min(summary.CountedWindow, gap.First-1)
@@ -106,7 +107,7 @@ func (c *Collector) Summarize(state *ledger.Ledger, gateways catalog.Gateways, n
 	}
 	summary.DecisionRates = c.rates.getRates(state, max(state.Time, now.Start()))
 	contracts := make([]Contract, len(state.GetAccounts()))
-	c.countOpenTickets(state, contracts)
+	c.countOpenTickets(state, &current.Clocks, contracts)
 	for index, owner := range c.accounts {
 		if owner != nil {
 			contracts[index].Totals = owner.getSettledTotals(state)
@@ -169,14 +170,14 @@ func (a *account) sumWindows(now, counted protocol.Window, target *Contract) {
 	}
 }
 
-func (c *Collector) countOpenTickets(state *ledger.Ledger, contracts []Contract) {
+func (c *Collector) countOpenTickets(state *ledger.Ledger, clocks *catalog.Clocks, contracts []Contract) {
 	tickets := state.GetTickets()
 	for ticketIndex := range tickets {
 		ticket := &tickets[ticketIndex]
 		if ticket.ID == 0 || !ticket.Conforming {
 			continue
 		}
-		age, contract := state.Time.Sub(ticket.Arrival), c.findTicketContract(state, ticket)
+		age, contract := state.Time.Sub(clocks.ShiftTime(ticket.Arrival, state.Time)), c.findTicketContract(state, ticket)
 		if contract == nil || age <= contract.Deadline {
 			continue
 		}

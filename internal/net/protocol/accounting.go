@@ -31,6 +31,7 @@ func (t Timeliness) IsMiss() bool { return t == Late || t == Failed }
 // For a stream both sources are upper bounds: the outcome may be logged long after the worker finished,
 // and the reporting gateway may be that of a retry.
 func (o *Outcome) GetLatency(arrival, end Time) time.Duration {
+	arrival = arrival.Add(o.SkippedTime)
 	latency := end.Sub(arrival)
 	if o.FirstToken > 0 {
 		latency -= o.Execution - o.FirstToken

@@ -10,6 +10,8 @@ type Redirect struct {
 	Sequence uint32
 	// Offered and Assured are those owners' final counts for the attempt's contract and window.
 	Offered, Assured uint32
+	// Window is the window of those counts, or 0. It is not logged.
+	Window Window
 }
 
 // IsZero reports whether the redirect states nothing.
@@ -17,6 +19,12 @@ func (r *Redirect) IsZero() bool { return *r == Redirect{} }
 
 // Code implements codec.Codable.
 func (r *Redirect) Code(c *codec.Coder) {
+	r.CodeLogged(c)
+	codec.Int(c, &r.Window)
+}
+
+// CodeLogged codes the fields that a decision's record has.
+func (r *Redirect) CodeLogged(c *codec.Coder) {
 	codec.Uint(c, &r.Sequence)
 	codec.Uint(c, &r.Offered)
 	codec.Uint(c, &r.Assured)

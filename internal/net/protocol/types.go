@@ -192,6 +192,8 @@ type Outcome struct {
 	WorkerQueue, FirstToken, Execution time.Duration
 	// FirstContentTime is when the reporting gateway passed a stream's first token to its client, or 0.
 	FirstContentTime Time
+	// SkippedTime is the sum of the online steps of cluster time while the ticket was open. Only the leader sets it.
+	SkippedTime time.Duration
 }
 
 // FreesRequestID reports whether a retry with the same request ID is a new request.
@@ -200,8 +202,8 @@ func (o *Outcome) FreesRequestID() bool { return o.NeverStarted && o.Cause != Co
 // Code implements codec.Codable.
 func (o *Outcome) Code(c *codec.Coder) {
 	codec.Uint(c, &o.Cause)
-	hasFirstContent := o.FirstContentTime != 0
-	codec.Flags(c, &o.NeverStarted, &o.Billed, &o.Estimated, &hasFirstContent, &o.IsKeyless)
+	hasFirstContent, hasSkippedTime := o.FirstContentTime != 0, o.SkippedTime != 0
+	codec.Flags(c, &o.NeverStarted, &o.Billed, &o.Estimated, &hasFirstContent, &o.IsKeyless, &hasSkippedTime)
 	codec.Uint(c, &o.BackendStatus)
 	codec.Uint(c, &o.PromptTokens)
 	codec.Uint(c, &o.CompletionTokens)
@@ -212,6 +214,11 @@ func (o *Outcome) Code(c *codec.Coder) {
 		codec.Int(c, &o.FirstContentTime)
 	} else if c.IsDecoding() {
 		o.FirstContentTime = 0
+	}
+	if hasSkippedTime {
+		codec.Duration(c, &o.SkippedTime)
+	} else if c.IsDecoding() {
+		o.SkippedTime = 0
 	}
 }
 

@@ -219,7 +219,7 @@ func (w *lineWriter) writeOutcome(e *event) {
 	w.writeBool("billed", outcome.Billed)
 	w.writeInteger("prompt_tokens", int64(outcome.PromptTokens))
 	w.writeInteger("completion_tokens", int64(outcome.CompletionTokens))
-	w.writeDuration("latency_ms", w.entry.header.Time.Sub(e.arrival))
+	w.writeDuration("latency_ms", w.entry.header.Time.Sub(e.arrival)-outcome.SkippedTime)
 	w.writeDuration("execution_ms", outcome.Execution)
 	if outcome.FirstToken > 0 {
 		w.writeDuration("first_token_ms", outcome.FirstToken)

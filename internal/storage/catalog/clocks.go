@@ -15,9 +15,9 @@ import (
 const (
 	// periodsPerRetention bounds the list of periods. A reading counts for at most one period too long.
 	periodsPerRetention = 16
-	// minClockStep is the least advance of cluster time, beyond the leader's monotonic clock, that is a ClockStep.
+	// MinClockStep is the least advance of cluster time, beyond the leader's monotonic clock, that is a ClockStep.
 	// It is well above an election, which must not extend request_timeout.
-	minClockStep = time.Minute
+	MinClockStep = time.Minute
 	// maxClockSteps bounds the list while restarts follow each other within request_timeout.
 	maxClockSteps = 16
 )
@@ -36,14 +36,18 @@ func (p *ClockPeriod) Code(c *codec.Coder) {
 	codec.Delta(c, &p.LatestOrigin, p.EarliestOrigin)
 }
 
-// ClockStep is a span of cluster time through which the control leader was not running. It is downtime, or a step of
-// the wall clocks during a restart of all guards.
-type ClockStep struct{ From, To protocol.Time }
+// ClockStep is a span that cluster time skipped. It is a step of the wall clocks, or the downtime of all guards.
+type ClockStep struct {
+	From, To protocol.Time
+	// IsOnline says that a running control leader made the step, so no real time has passed in it.
+	IsOnline bool
+}
 
 // Code implements codec.Codable.
 func (s *ClockStep) Code(c *codec.Coder) {
 	codec.Int(c, &s.From)
 	codec.Delta(c, &s.To, s.From)
+	codec.Flags(c, &s.IsOnline)
 }
 
 // Clocks is the recent history of the clocks. Both lists ascend.
@@ -67,6 +71,17 @@ func (k *Clocks) GetAge(start, now protocol.Time) time.Duration {
 	return max(age, 0)
 }
 
+// ShiftTime returns instant plus the online steps between it and now, so that the result has the same age without them.
+func (k *Clocks) ShiftTime(instant, now protocol.Time) protocol.Time {
+	for _, step := range k.Steps {
+		// Another node's estimate of cluster time can lie just within the step, at either end.
+		if middle := (step.From + step.To) / 2; step.IsOnline && instant < middle && middle < now {
+			instant += step.To - step.From
+		}
+	}
+	return instant
+}
+
 // GetTimeBounds returns the earliest and the latest candidate for the time of the catalog.
 func (c *Catalog) GetTimeBounds() (earliest, latest protocol.Time) {
 	earliest, latest = c.Time, c.Time
@@ -78,8 +93,9 @@ func (c *Catalog) GetTimeBounds() (earliest, latest protocol.Time) {
 }
 
 // RecordClocks sets change.Clocks if the readings of change alter the history. wall is the median of the guards'
-// wall clocks, or 0, and sinceLastChange is the monotonic time since the leader applied c.
-func (c *Catalog) RecordClocks(change *Change, wall protocol.Time, sinceLastChange time.Duration) {
+// wall clocks, or 0, and sinceLastChange is the monotonic time since the leader applied c. onlineStep is
+// the step of cluster time that change.Time includes, or 0.
+func (c *Catalog) RecordClocks(change *Change, wall protocol.Time, sinceLastChange, onlineStep time.Duration) {
 	next := Clocks{Periods: slices.Clone(c.Clocks.Periods), Steps: slices.Clone(c.Clocks.Steps)}
 	retention := c.Settings.RequestIDRetention
 	if len(next.Periods) == 0 && c.Time != 0 { // The log is new, or that of an earlier release.
@@ -93,8 +109,12 @@ func (c *Catalog) RecordClocks(change *Change, wall protocol.Time, sinceLastChan
 		next.Periods = next.Periods[1:]
 	}
 
-	if from := c.Time.Add(sinceLastChange); c.Time != 0 && change.Time.Sub(from) >= minClockStep {
-		next.Steps = append(next.Steps, ClockStep{From: from, To: change.Time})
+	beforeStep := change.Time.Add(-onlineStep)
+	if from := c.Time.Add(sinceLastChange); c.Time != 0 && beforeStep.Sub(from) >= MinClockStep {
+		next.Steps = append(next.Steps, ClockStep{From: from, To: beforeStep})
+	}
+	if onlineStep != 0 {
+		next.Steps = append(next.Steps, ClockStep{From: beforeStep, To: change.Time, IsOnline: true})
 	}
 	for len(next.Steps) > maxClockSteps ||
 		len(next.Steps) > 0 && next.GetAge(next.Steps[0].To, change.Time) > c.Settings.RequestTimeout {

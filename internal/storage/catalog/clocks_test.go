@@ -16,7 +16,7 @@ const clocksStart = protocol.Time(1_800_000_000e6)
 // advanceClocks returns the catalog after elapsed, at which cluster time is now, from its encoded change and snapshot.
 func advanceClocks(t *testing.T, current *Catalog, elapsed time.Duration, now, wall protocol.Time) *Catalog {
 	change := Change{Time: now, Elapsed: current.Elapsed + elapsed}
-	current.RecordClocks(&change, wall, elapsed)
+	current.RecordClocks(&change, wall, elapsed, 0)
 	next, err := current.ApplyEncoded(codec.Append(nil, &change))
 	require.NoError(t, err)
 	next, err = new(Catalog).ApplyEncoded(codec.Append(nil, next.Snapshot()))
@@ -57,7 +57,7 @@ func TestSteadyClocksChangeNothingWithinAPeriod(t *testing.T) {
 	current := &Catalog{Time: clocksStart, Settings: DefaultSettings}
 	current = advanceClocks(t, current, time.Second, clocksStart.Add(time.Second), 0)
 	change := Change{Time: clocksStart.Add(time.Hour), Elapsed: time.Hour}
-	current.RecordClocks(&change, change.Time, time.Hour-time.Second)
+	current.RecordClocks(&change, change.Time, time.Hour-time.Second, 0)
 	require.Zero(t, change.Clocks)
 }
 

@@ -237,6 +237,13 @@ func (s *State) RemoveGateways(before protocol.Time) {
 	maps.DeleteFunc(s.gateways, func(_ protocol.Incarnation, gateway *Gateway) bool { return gateway.LastSeen < before })
 }
 
+// RenewGateways sets the LastSeen of every gateway to now.
+func (s *State) RenewGateways(now protocol.Time) {
+	for _, gateway := range s.gateways {
+		gateway.LastSeen = now
+	}
+}
+
 // GetAccounts returns every account, in order of creation.
 func (s *State) GetAccounts() []Account { return s.accounts }
 

@@ -75,7 +75,7 @@ func (b *deltaBase) findOmissions(next Record) omissions {
 		outcome := &next.Outcome
 		return selectIf(
 			outcome.Cause == protocol.CodeNone && outcome.Billed && !outcome.NeverStarted && outcome.BackendStatus == 0 &&
-				outcome.FirstToken == 0 && outcome.FirstContentTime == 0 && !outcome.Estimated,
+				outcome.FirstToken == 0 && outcome.FirstContentTime == 0 && outcome.SkippedTime == 0 && !outcome.Estimated,
 			omitStatus,
 		) | selectIf(next.IsKeyless, impliesKeyless)
 	}

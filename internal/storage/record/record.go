@@ -112,7 +112,7 @@ func (r *Decision) code(c *codec.Coder, base *deltaBase) {
 	codec.Delta(c, &attempt.Arrival, base.time)
 	base.codeRequestID(c, &attempt.RequestID)
 	if omitted&includesRedirect != 0 {
-		attempt.Redirect.Code(c)
+		attempt.Redirect.CodeLogged(c)
 	}
 	if r.Cause == protocol.CodeNone {
 		codec.Fixed64(c, &attempt.BodyHash)

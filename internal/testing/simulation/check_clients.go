@@ -141,6 +141,7 @@ func withoutDurations(outcome protocol.Outcome) protocol.Outcome {
 	outcome.FirstToken = 0
 	outcome.Execution = 0
 	outcome.FirstContentTime = 0
+	outcome.SkippedTime = 0
 	return outcome
 }
 
@@ -340,7 +341,12 @@ func (c *checker) checkFloor(sent *attempt) bool {
 		if !c.scenario.Mode.keepsMajority() || c.isGatewayImpaired(sent) {
 			return false
 		}
-		if clockError := sent.Attempt.Arrival.Sub(origin) - sent.submittedAt; clockError.Abs() > maxClockError {
+		clockError := sent.Attempt.Arrival.Sub(origin) - sent.submittedAt
+		if sent.submittedAt >= c.scenario.Duration/2 && clockError > c.scenario.ClockStep/2 {
+			// With readings of two guards, the step goes to the earlier one, which may be a faulty clock's.
+			clockError = max(clockError-c.scenario.ClockStep, 0)
+		}
+		if clockError.Abs() > maxClockError {
 			c.fail(P1, "%v has an arrival stamp that is %v from true time", sent, clockError)
 		}
 		if c.sumHealthyCapacity(sent.submittedAt-time.Second, sent.submittedAt+decisionTimeout) < sumFloors(plan) {

@@ -22,6 +22,12 @@ func (s *simulation) startFaults() {
 	if s.GatewayOutage != 0 {
 		s.scheduleExternal(s.Duration-time.Millisecond, s.startGatewayOutage)
 	}
+	if s.ClockStep != 0 {
+		s.scheduleExternal(s.Duration/2, func() {
+			s.logf("fault: all wall clocks step by %v", s.ClockStep)
+			s.commonWallOffset = s.ClockStep
+		})
+	}
 	switch s.Mode {
 	case NoFaults:
 		return

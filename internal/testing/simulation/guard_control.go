@@ -68,7 +68,12 @@ type controlLeadership struct {
 }
 
 func (l *controlLeadership) startStep() {
-	l.clock.SteerToMedian(l.readMonotonic(), l.readWallClock(), control.CountVoters(l.Catalog.Get()), l.Catalog.Get().Time)
+	_, l.sequencer.ClockStep = l.clock.SteerToMedian(
+		l.readMonotonic(),
+		l.readWallClock(),
+		control.CountVoters(l.Catalog.Get()),
+		l.Catalog.Get().Time,
+	)
 	if l.readClusterTime() == 0 {
 		l.timer.reset(control.UrgentStepInterval)
 		return

@@ -140,7 +140,9 @@ func (m *machine) stop(losePower bool) {
 	}
 }
 
-func (m *machine) readWallClock() protocol.Time { return origin.Add(m.now + m.wallOffset) }
+func (m *machine) readWallClock() protocol.Time {
+	return origin.Add(m.now + m.commonWallOffset + m.wallOffset)
+}
 
 func (p *process) readMonotonic() time.Duration { return p.now - p.startedAt }
 

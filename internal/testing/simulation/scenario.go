@@ -75,6 +75,8 @@ type Scenario struct {
 	HasControlPartition bool
 	// GatewayOutage, unless 0, is the duration of one pause or isolation of all gateways but the first.
 	GatewayOutage time.Duration
+	// ClockStep, unless 0, is a step of all guards' wall clocks in the middle of Duration.
+	ClockStep time.Duration
 
 	// Floors has one element for each tenant with a contract. The other tenants offer BestEffortRPS.
 	Floors                     []uint32
@@ -209,6 +211,16 @@ func DrawGatewayOutageScenario(seed uint64) Scenario {
 	drawn.Settings.RequestTimeout, drawn.Settings.RequestIDRetention = 10*time.Minute, 24*time.Hour
 	drawn.GatewayOutage = [...]time.Duration{16 * time.Second, 29 * time.Second, 45 * time.Second}[seed%3]
 	drawn.Duration = 3 * time.Second
+	return drawn
+}
+
+// DrawClockStepScenario returns a scenario in which cluster time steps by 40 minutes or 48 hours under load.
+func DrawClockStepScenario(seed uint64) Scenario {
+	drawn := DrawScenario(seed)
+	if seed%3 == 0 {
+		drawn = DrawMoveScenario(seed)
+	}
+	drawn.ClockStep = [...]time.Duration{40 * time.Minute, 48 * time.Hour}[seed/5%2]
 	return drawn
 }
 

@@ -66,6 +66,7 @@ type Result struct {
 }
 
 type simulation struct {
+	commonWallOffset time.Duration // Scenario.ClockStep, once it has happened
 	Scenario
 	random                *rand.Rand
 	now, faultsEnd        time.Duration
@@ -279,6 +280,9 @@ func (s *simulation) checkLiveness() (healedAt time.Duration) {
 		s.stepAllWallClocks()
 	}
 	clusterTime := s.findLeader(protocol.ControlGroup).readClusterTime()
+	if s.ClockStep != 0 && clusterTime.Sub(origin) < s.ClockStep/2 {
+		s.history.fail(P1, "cluster time has not followed the wall clocks' step of %v", s.ClockStep)
+	}
 	window, margin := clusterTime.Window()+1, 100*time.Millisecond
 	s.runFor(window.Start().Sub(clusterTime) + margin)
 	healedAt, s.AdversarialClients = s.now, false

@@ -94,6 +94,10 @@ func TestCompletionsThatWaitForAResultStore(t *testing.T) {
 	})
 }
 
+func TestStepOfClusterTimeUnderLoad(t *testing.T) {
+	runSeeds(t, simulation.DrawClockStepScenario)
+}
+
 func TestMoves(t *testing.T) {
 	total := runSeeds(t, simulation.DrawMoveScenario)
 	if *seedCount >= 100 {

@@ -63,7 +63,9 @@ func (l *Ledger) Clone() *Ledger { return &Ledger{State: l.State.Clone()} }
 
 // Begin starts an entry.
 func (l *Ledger) Begin(header record.Header) {
-	if header.Time.Window()/gatewayExpiryWindows > l.Time.Window()/gatewayExpiryWindows {
+	if header.Time.Sub(l.Time) > gatewayRetention/2 && !header.PredatesVersion7 { // The clock may have stepped.
+		l.RenewGateways(header.Time)
+	} else if header.Time.Window()/gatewayExpiryWindows > l.Time.Window()/gatewayExpiryWindows {
 		l.RemoveGateways(header.Time.Add(-gatewayRetention))
 	}
 	l.Time = max(l.Time, header.Time)
