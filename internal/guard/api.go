@@ -155,8 +155,8 @@ func (n *Node) GetFallbackReason(shard protocol.ShardID) string {
 	return ""
 }
 
-// ListWorkerProblems returns the reasons of the unhealthy workers, or nil unless this process leads the control group.
-func (n *Node) ListWorkerProblems() map[protocol.WorkerID]string {
+// ListWorkerProblems returns the workers' problems, or nil unless this process leads the control group.
+func (n *Node) ListWorkerProblems() map[protocol.WorkerID]control.WorkerProblems {
 	leadership := n.control.leadership.Load()
 	if leadership == nil {
 		return nil

@@ -89,6 +89,7 @@ func (s *heartbeatSender) sendHeartbeats(conns []*transport.Conn, shouldPing boo
 	now := s.agent.lock()
 	s.heartbeats.SentAt = s.agent.host.EstimateLeaseClock(now)
 	s.heartbeats.Workers = s.agent.host.BuildHeartbeats(s.heartbeats.Workers[:0])
+	s.heartbeats.StoreProblem = s.agent.stores.writeProblem
 	s.agent.mutex.Unlock()
 	for _, conn := range conns {
 		conn.Enqueue(protocol.FrameHeartbeats, &s.heartbeats)

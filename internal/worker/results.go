@@ -53,6 +53,8 @@ type resultStores struct {
 	writeCount, removalCount, loadCount int
 	errorCount                          uint64
 	isLoadingAll                        bool
+	// writeProblem is the error of the latest write, until one succeeds or none is pending.
+	writeProblem string
 }
 
 // getOwnerHash identifies the results of this cluster and name in a data directory, which workers can share.
@@ -181,6 +183,14 @@ func (a *agent) recordStoreError(message string, err error) {
 	a.stores.errorLog.Do(func() { a.config.Logger.Error(message, "error", err) })
 }
 
+func (a *agent) setWriteProblemLocked(err error) {
+	a.stores.writeProblem = ""
+	if err != nil {
+		message := err.Error()
+		a.stores.writeProblem = message[:min(len(message), protocol.MaxProblemBytes)]
+	}
+}
+
 func (a *agent) writeResult(store resultWriter, result core.StoredResult) {
 	ctx, cancel := context.WithTimeout(a.stores.ctx, storeTimeout+blockWriteTime*time.Duration(len(result.Output.Blocks)))
 	defer cancel()
@@ -189,7 +199,10 @@ func (a *agent) writeResult(store resultWriter, result core.StoredResult) {
 		a.recordStoreError("cannot write to the result store; completions without a waiting client are delayed", err)
 		wait.Sleep(a.stores.ctx, storeRetryDelay)
 	}
-	a.Update(func(now protocol.Time, host *core.Host) { host.FinishWrite(now, result, err == nil) })
+	a.Update(func(now protocol.Time, host *core.Host) {
+		a.setWriteProblemLocked(err)
+		host.FinishWrite(now, result, err == nil)
+	})
 }
 
 // removeResult leaves the object to a sweep after an error.
@@ -275,16 +288,29 @@ func (a *agent) maintainStores(ctx context.Context) {
 				store = a.getStoreLocked(host.GetResultStore())
 			}
 		})
-		if store != nil {
-			attempt, cancel := context.WithTimeout(ctx, storeTimeout)
-			a.recordStoreError("cannot write to the result store", store.Prepare(attempt))
-			cancel()
-		}
+		a.prepareStore(ctx, store)
 		if a.stores.local != nil && oldest > 0 && time.Now().After(nextSweep) {
 			nextSweep = time.Now().Add(resultstore.MaxSweepInterval)
 			a.recordStoreError("cannot remove the expired results in --data-dir", a.sweepDataDirectory(ctx, oldest))
 		}
 	}
+}
+
+// prepareStore takes the current store, or nil.
+func (a *agent) prepareStore(ctx context.Context, store *resultstore.Store) {
+	var err error
+	if store != nil {
+		attempt, cancel := context.WithTimeout(ctx, storeTimeout)
+		defer cancel()
+		err = store.Prepare(attempt)
+		a.recordStoreError("cannot write to the result store", err)
+	}
+	a.Update(func(protocol.Time, *core.Host) {
+		// Prepare may succeed without I/O, which says nothing about a pending write.
+		if a.startStoreOperationsLocked(); err != nil || a.stores.writeCount == 0 {
+			a.setWriteProblemLocked(err)
+		}
+	})
 }
 
 // sweepDataDirectory includes the results of the cluster's other workers, which may never return.

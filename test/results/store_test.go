@@ -155,6 +155,36 @@ func TestChangesOfTheStoreLoseNoResult(t *testing.T) {
 	fetchResults()
 }
 
+func TestStatusShowsAFailingStoreUntilItIsRepaired(t *testing.T) {
+	c, shared := startCluster(t, 1, 5), t.TempDir()
+	client, err := admin.NewClientFromFile(c.GetFile())
+	require.NoError(t, err)
+	defer client.Close()
+	waitForProblem := func(isExpected bool) {
+		t.Helper()
+		require.Eventually(t, func() bool {
+			status, err := client.GetStatus(t.Context())
+			return err == nil && isExpected == strings.Contains(fmt.Sprint(status.Problems), "cannot write to the result store")
+		}, waitTimeout, 20*time.Millisecond)
+	}
+	directory := filepath.Join(shared, "results")
+	c.setResultStore("file://" + directory)
+	waitForProblem(true) // No request is needed.
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	waitForProblem(false)
+
+	require.NoError(t, os.RemoveAll(directory))
+	require.NoError(t, os.WriteFile(directory, nil, 0o600))
+	request := newEmbeddings(assured, "async", 1)
+	request.isAsync = true
+	require.Equal(t, http.StatusAccepted, c.send(request, nil).status)
+	waitForProblem(true)
+	require.NoError(t, os.Remove(directory))
+	waitForProblem(false)
+	c.waitUntilClosed(assured, "async")
+	c.requireResult("async", 1)
+}
+
 func TestDamagedObjectIsCreditedAndExpiredOnesAreRemoved(t *testing.T) {
 	shared := t.TempDir()
 	c := startCluster(t, 1, 5)

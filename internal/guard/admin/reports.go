@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/guard"
+	"github.com/floorguard/floorguard/internal/guard/control"
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
 	learnerclient "github.com/floorguard/floorguard/internal/learner/client"
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -33,7 +34,7 @@ type replicaReport struct {
 	// Gateways is set in the control group's report.
 	Gateways []guard.GatewayContact
 	// WorkerProblems is set by the control group's leader.
-	WorkerProblems map[protocol.WorkerID]string
+	WorkerProblems map[protocol.WorkerID]control.WorkerProblems
 
 	// The remaining fields describe a shard. Only its leader sets those from Learners on.
 	OpenTickets             int

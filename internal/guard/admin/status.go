@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/guard/control"
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
@@ -96,6 +97,7 @@ func buildStatus(
 	addRoundTripProblems(status.Contracts, reports[protocol.ControlGroup])
 	status.Restore = newRestoreStatus(current.Restore)
 	status.ClusterProblems = append(listProblems(status), listDiskProblems(current, reports[protocol.ControlGroup])...)
+	status.ClusterProblems = appendStoreProblem(status.ClusterProblems, current, reports[protocol.ControlGroup])
 	status.Problems = append(slices.Clone(status.ClusterProblems), listContractProblems(status.Contracts)...)
 	status.Warnings = append([]string{}, slices.Concat(
 		listLoadWarnings(current, status.Shards),
@@ -149,6 +151,30 @@ func listDiskProblems(current *catalog.Catalog, controlReports []replicaReport) 
 		}
 	}
 	return problems
+}
+
+func mergeWorkerProblems(controlReports []replicaReport) map[protocol.WorkerID]control.WorkerProblems {
+	problems := map[protocol.WorkerID]control.WorkerProblems{}
+	for _, report := range controlReports {
+		maps.Copy(problems, report.WorkerProblems)
+	}
+	return problems
+}
+
+// appendStoreProblem names one worker, because a shared store fails for all.
+func appendStoreProblem(problems []string, current *catalog.Catalog, controlReports []replicaReport) []string {
+	var errorMessages []string
+	for id, reported := range mergeWorkerProblems(controlReports) {
+		if worker := current.GetWorker(id); reported.Store != "" && worker != nil && worker.Liveness < catalog.Expired {
+			errorMessages = append(errorMessages, fmt.Sprintf("%q reports %q", worker.Name, reported.Store))
+		}
+	}
+	if len(errorMessages) == 0 {
+		return problems
+	}
+	return append(problems, fmt.Sprintf(
+		"workers cannot write to the result store, so their asynchronous requests do not complete (workers: %d); %s",
+		len(errorMessages), slices.Min(errorMessages)))
 }
 
 func getMemberName(current *catalog.Catalog, id protocol.MemberID) string {
@@ -210,10 +236,7 @@ func buildGroupStatus(current *catalog.Catalog, group uint32, reports []replicaR
 }
 
 func listWorkers(current *catalog.Catalog, controlReports, shardReports []replicaReport) []WorkerStatus {
-	problems := map[protocol.WorkerID]string{}
-	for _, report := range controlReports {
-		maps.Copy(problems, report.WorkerProblems)
-	}
+	problems := mergeWorkerProblems(controlReports)
 	assigned, avoidance := map[protocol.WorkerID]uint32{}, map[protocol.WorkerID]string{}
 	for _, report := range shardReports {
 		for _, state := range report.Workers {
@@ -232,7 +255,7 @@ func listWorkers(current *catalog.Catalog, controlReports, shardReports []replic
 			_, isDrainKnown := slices.BinarySearch(report.DrainedWorkers, worker.ID)
 			return !report.HasCounts || worker.Drained && !isDrainKnown
 		})
-		status.State, status.Reason = describeWorker(&worker, problems[worker.ID], avoidance[worker.ID])
+		status.State, status.Reason = describeWorker(&worker, problems[worker.ID].Backend, avoidance[worker.ID])
 		workers = append(workers, status)
 	}
 	slices.SortStableFunc(workers, func(a, b WorkerStatus) int {

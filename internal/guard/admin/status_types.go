@@ -10,7 +10,7 @@ type Status struct {
 	ReportedBy string    `json:"reported_by"`
 	// Problems is ClusterProblems, followed by the contracts that miss their promise. It is empty in a healthy cluster.
 	Problems []string `json:"problems"`
-	// ClusterProblems describes each shortfall, each loss of redundancy, and the lack of a gateway.
+	// ClusterProblems describes each shortfall, each loss of redundancy, a failing result store and the lack of a gateway.
 	ClusterProblems []string         `json:"cluster_problems"`
 	Control         GroupStatus      `json:"control"`
 	Shards          []ShardStatus    `json:"shards"`

@@ -49,7 +49,7 @@ type workerTracker struct {
 // renewal describes a worker's latest heartbeat. Its times are in Elapsed.
 type renewal struct {
 	health             protocol.WorkerHealth
-	problem            string
+	problems           WorkerProblems
 	sentAt, receivedAt time.Duration
 	// isReceived and isAdvanced are set until the next step by a heartbeat, and by one that continues a
 	// series with a later send time. renewedUntil is renewalInterval after the last step with isAdvanced.
@@ -59,6 +59,9 @@ type renewal struct {
 	cancelDelay, prefillTokenTime, unaryTokenTime time.Duration
 	updatesCancelDelay                            bool
 }
+
+// WorkerProblems has the protocol.Heartbeat.Problem and the protocol.Heartbeats.StoreProblem of a worker.
+type WorkerProblems struct{ Backend, Store string }
 
 type pendingRegistration struct {
 	protocol.Heartbeat
@@ -106,24 +109,24 @@ func (l *Leader) HandleHeartbeats(heartbeats *protocol.Heartbeats) *protocol.Lea
 		}
 	}
 	for index := range heartbeats.Workers {
-		leases.Workers[index] = l.handleHeartbeat(&heartbeats.Workers[index], cmp.Or(heartbeats.SentAt, l.catalog.Elapsed))
+		leases.Workers[index] = l.handleHeartbeat(&heartbeats.Workers[index], heartbeats)
 	}
 	return leases
 }
 
-// ListWorkerProblems returns the reason that each unhealthy or unconfirmed worker gave in its latest heartbeat.
-func (l *Leader) ListWorkerProblems() map[protocol.WorkerID]string {
-	problems := map[protocol.WorkerID]string{}
+// ListWorkerProblems returns the problems in each worker's latest heartbeat, if it had any.
+func (l *Leader) ListWorkerProblems() map[protocol.WorkerID]WorkerProblems {
+	problems := map[protocol.WorkerID]WorkerProblems{}
 	for id, latest := range l.workers.renewals {
-		if latest.problem != "" {
-			problems[id] = latest.problem
+		if latest.problems != (WorkerProblems{}) {
+			problems[id] = latest.problems
 		}
 	}
 	return problems
 }
 
-func (l *Leader) handleHeartbeat(heartbeat *protocol.Heartbeat, sentAt time.Duration) protocol.Lease {
-	tracker := &l.workers
+func (l *Leader) handleHeartbeat(heartbeat *protocol.Heartbeat, process *protocol.Heartbeats) protocol.Lease {
+	tracker, sentAt := &l.workers, cmp.Or(process.SentAt, l.catalog.Elapsed)
 	lease := protocol.Lease{Incarnation: heartbeat.Incarnation, State: protocol.LeasePending}
 	switch worker := tracker.byIncarnation[heartbeat.Incarnation]; {
 	case l.catalog.Elapsed-sentAt > maxHeartbeatAge:
@@ -134,7 +137,8 @@ func (l *Leader) handleHeartbeat(heartbeat *protocol.Heartbeat, sentAt time.Dura
 		isTimely := l.catalog.Elapsed-sentAt <= renewalInterval || l.catalog.Elapsed-latest.receivedAt <= 2*renewalInterval
 		latest.isAdvanced = latest.isAdvanced || isTimely && sentAt > latest.sentAt
 		latest.health = heartbeat.Health
-		latest.problem = heartbeat.Problem[:min(len(heartbeat.Problem), protocol.MaxProblemBytes)]
+		latest.problems.Backend = heartbeat.Problem[:min(len(heartbeat.Problem), protocol.MaxProblemBytes)]
+		latest.problems.Store = process.StoreProblem[:min(len(process.StoreProblem), protocol.MaxProblemBytes)]
 		latest.cancelDelay, latest.updatesCancelDelay = heartbeat.Registration.CancelDelay, heartbeat.UpdatesCancelDelay
 		latest.prefillTokenTime = heartbeat.Registration.PrefillTokenTime
 		latest.unaryTokenTime = heartbeat.Registration.UnaryTokenTime

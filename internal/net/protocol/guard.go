@@ -175,6 +175,8 @@ type Heartbeats struct {
 	// answers, therefore prolong no lease. 0 means now.
 	SentAt  time.Duration
 	Workers []Heartbeat
+	// StoreProblem is the error of the process's writes to its result store, or "". It has at most MaxProblemBytes.
+	StoreProblem string
 }
 
 // Code implements codec.Codable.
@@ -182,6 +184,7 @@ func (h *Heartbeats) Code(c *codec.Coder) {
 	codec.Fixed64(c, &h.Process)
 	codec.Duration(c, &h.SentAt)
 	codec.Slice(c, &h.Workers)
+	codec.String(c, &h.StoreProblem)
 }
 
 // Heartbeat is one worker's renewal. It carries a Registration from the start,
@@ -199,7 +202,7 @@ type Heartbeat struct {
 	Problem string
 }
 
-// MaxProblemBytes limits Heartbeat.Problem.
+// MaxProblemBytes limits Heartbeat.Problem and Heartbeats.StoreProblem.
 const MaxProblemBytes = 400
 
 // Code implements codec.Codable.
