@@ -70,12 +70,18 @@ func TestRebalanceUnderLoadKeepsFloorsAndEveryFigure(t *testing.T) {
 	assert.Equal(t, c.completions[moved], usage.BilledRequests)
 
 	var assuredCount uint64
+	var lastWindow int64
 	for key, counts := range c.windows {
+		lastWindow = max(lastWindow, key.window)
 		if key.tenant == moved {
 			assuredCount += uint64(counts.assured)
 		}
 	}
-	status := c.waitForStatus(isHealthy)
+	status := c.waitForStatus(func(status *admin.Status) bool {
+		return isHealthy(status) && !slices.ContainsFunc(status.Contracts, func(contract admin.ContractStatus) bool {
+			return contract.LastMinute == nil || contract.LastMinute.LastWindow < lastWindow
+		})
+	})
 	assert.Equal(t, []string{moved}, listTenantsByShard(status)[1])
 	for _, contract := range status.Contracts {
 		assert.Zero(t, contract.LastMinute.FloorMissed, contract.Tenant)
