@@ -43,6 +43,8 @@ type call struct {
 	isCancelled bool
 	// isPreparing says that prepareCall has not passed.
 	isPreparing bool
+	// startsAsPreparing says that the job, which its server cannot stop, can be preempted during its schema work.
+	startsAsPreparing bool
 	// isParsing says that the server has sent the whole of a unary job's long response, and so has freed its slots.
 	isParsing   bool
 	isCompleted bool
@@ -83,6 +85,9 @@ func (b *Backend) Start(now protocol.Time, job *core.Job, body []byte) {
 	b.requests.Add(1)
 	if b.profile.Load().needsSchemaValidation() && (len(body) > maxInlineBytes || mayHaveSchema(body)) {
 		c.schemaContext, c.cancelSchemaWork = context.WithCancel(context.Background())
+		if c.startsAsPreparing = job.RunsToItsEnd(); c.startsAsPreparing {
+			job.BeginPreparing()
+		}
 	}
 	if len(body) > maxInlineBytes || c.schemaContext != nil {
 		bodyCopy := append(bufferpool.Grow(nil, len(body)), body...)
@@ -118,7 +123,7 @@ func (b *Backend) sendCall(c *call, body []byte) {
 		return
 	}
 	c.relay = relay{backend: b, call: c, request: &c.request, counter: newTokenCounter(&c.request)}
-	if !c.request.needsPromptLengthCheck(c.job) && !c.request.needsSchemaTiming(c.job) {
+	if !c.startsAsPreparing && !c.request.needsPromptLengthCheck(c.job) && !c.request.needsSchemaTiming(c.job) {
 		c.relay.sendRequest()
 		return
 	}

@@ -110,7 +110,7 @@ func TestUnaryJobOfLlamaCppKeepsItsSlotAndIsNotPreempted(t *testing.T) {
 	conforming, _ := f.runChat(llamaChat + `"max_tokens":1}`)
 	require.True(t, conforming.Outcome.Billed)
 	preempted, _ := f.waitForResult(stream)
-	require.Equal(t, protocol.CodePreempted, preempted.Outcome.Cause)
+	require.Equal(t, protocol.CodePreempted, preempted.Outcome.Cause, "%s", preempted.Body)
 
 	f.submitRequest(protocol.EndpointChatCompletions, llamaChat+`"max_tokens":60000,"stream":true}`)
 	require.Eventually(t, func() bool { return countBusySlots(t, f) == 2 }, 10*time.Second, 20*time.Millisecond)
@@ -142,9 +142,14 @@ func TestUnaryJobWithASlowSchemaHoldsNoReservedSlot(t *testing.T) {
 	require.EqualValues(t, http.StatusTooManyRequests, refused.Outcome.BackendStatus, "%s", refused.Body)
 
 	slow := submitSchema(1500)
+	// The refusal prompts a probe, for which slow may be queued. The conforming job would then overtake it.
+	require.Eventually(t, func() (hasStarted bool) {
+		f.Update(func(protocol.Time, *core.Host) { hasStarted = len(f.backend.calls) > 0 })
+		return hasStarted
+	}, time.Minute, time.Millisecond)
 	f.priority, f.preempts = protocol.PriorityConforming, true
 	conforming, _ := f.runChat(llamaChat + `"max_tokens":1}`)
 	require.True(t, conforming.Outcome.Billed)
 	preempted, _ := f.waitForResult(slow)
-	require.Equal(t, protocol.CodePreempted, preempted.Outcome.Cause)
+	require.Equal(t, protocol.CodePreempted, preempted.Outcome.Cause, "%s", preempted.Body)
 }

@@ -40,3 +40,6 @@ func (h *Host) SetPreparing(now protocol.Time, job *Job, isPreparing bool) {
 	job.isPreparing = isPreparing
 	h.scheduleJobs(now, job.Worker)
 }
+
+// BeginPreparing is Host.SetPreparing with true, for use within Executor.Start.
+func (j *Job) BeginPreparing() { j.isPreparing = true }
