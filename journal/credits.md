@@ -19,6 +19,7 @@ in front of the first, so it survives eviction, snapshots and moves as any close
 | Credit a silent gateway's completions after 3 s. Not built | A pause of 3 s would fail them, which was a known issue. The timeout is 30 s, because pauses of 25 s were survived before |
 | Credit at once when a gateway's connection closes. Not built | A reset is no death, so the lease would still be needed. A late credit changes no final period |
 | A batch for each confirmation. Not built | It would pace the next attempt. A keyless or large response is confirmed at the next tick, within 10 ms, and any other within a heartbeat |
+| The same lease for a keyed read, whose renewal restarts the timeout of an unavailable result. Not built | That timeout runs from the first failed read, so another gateway's failure caused a credit 2 s into a new read, before any renewal. A renewal at the first bytes would deny the credit to a polling client whose reads all fail after one block. The leader would have to track each read, so this remains a known issue |
 | One slice of unsettled tickets | **Failed** under a load that fetches nothing: see below |
 
 ## Wrong guesses
