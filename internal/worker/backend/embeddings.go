@@ -20,16 +20,18 @@ func countInputs(input gjson.Result) (count int) {
 }
 
 // checkEmbeddings fails unless rows has one whole embedding, of one size, for each input.
+// Rows without an index, or whose indices are all 0, are in the order of the inputs.
 func checkEmbeddings(rows gjson.Result, inputCount int) error {
 	isSeen := make([]bool, inputCount)
 	rowCount, firstSize := 0, 0
+	hasIndices := hasNonzeroIndex(rows)
 	for _, row := range rows.ForEach {
 		index, size := int64(rowCount), 0
 		for key, value := range row.ForEach {
 			switch {
 			case key.Str == "embedding":
 				size = measureEmbedding(value)
-			case key.Str == "index" && value.Type == gjson.Number:
+			case hasIndices && key.Str == "index" && value.Type == gjson.Number:
 				index = value.Int()
 			}
 		}
@@ -49,6 +51,15 @@ func checkEmbeddings(rows gjson.Result, inputCount int) error {
 		return fmt.Errorf("the server returned %d embeddings for %d inputs", rowCount, inputCount)
 	}
 	return nil
+}
+
+func hasNonzeroIndex(rows gjson.Result) bool {
+	for _, row := range rows.ForEach {
+		if row.Get("index").Int() != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // measureEmbedding returns the count of numbers or of decoded bytes, or 0 if the embedding is neither.

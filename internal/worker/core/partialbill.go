@@ -14,8 +14,8 @@ import (
 // retainedMarkCount is the most contentMarks for which a recycled job keeps memory.
 const retainedMarkCount = 1024
 
-// The leader fails a ticket unbilled at its timeout. So a stream that is still generating ends earlier, by a fraction of
-// its timeout up to maxTimeoutMargin, in which the executor stops and the gateways report their offsets.
+// The leader fails a ticket unbilled at its timeout. So a stream that is still generating ends earlier, by a fraction
+// of its timeout up to maxTimeoutMargin, in which the executor stops and the gateways report their offsets.
 const (
 	timeoutMarginDivisor = 8
 	maxTimeoutMargin     = 5 * time.Second
