@@ -37,6 +37,7 @@ Only the chosen design was built. The others were judged from the code.
 
 ## Cost
 
+These figures precede the [log for `--data-dir`](result-log.md).
 `dev` with one guard, gateway and worker, a service time of 5 ms, and closed-loop clients, all on 4 cores of a busy machine that also ran SeaweedFS 4.18. Ranges are over 3 alternating runs of 4 s.
 An asynchronous request is its submission and a waiting lookup, which polls every 10 ms.
 

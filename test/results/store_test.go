@@ -92,8 +92,11 @@ func TestCrashLosesNoResultInTheDataDirectory(t *testing.T) {
 	c := startCluster(t, 1, 5, "--data-dir", directory)
 	fetchResults := c.submitUnawaitedResults()
 	require.NoError(t, c.KillNode(worker))
-	require.Len(t, listObjects(directory), 4)
 	require.NoError(t, c.RestartNode(worker))
+	require.Eventually(t, func() bool {
+		paths := listObjects(directory)
+		return len(paths) == 4 && !strings.Contains(strings.Join(paths, " "), "/log/")
+	}, waitTimeout, 20*time.Millisecond, "the new process turns the logged results into objects")
 	require.Eventually(t, func() bool {
 		return c.send(newLookup(second, assured, "small"), nil).get("response").Exists()
 	}, waitTimeout, 20*time.Millisecond)
