@@ -50,7 +50,7 @@ Another process renames a segment before it turns its records into objects. The 
 
 ## Cost and what remains
 
-- About 480 lines, and a second on-disk form. A damaged length loses the rest of its segment, which is credited. A fetched result stays in its segment for up to 10 s.
+- About 500 lines, and a second on-disk form. A damaged length loses the rest of its segment, which is credited. A fetched result stays in its segment for up to 10 s.
 - Durability still costs the workers about 2.6 µs a request, and 12 to 21 ms of p99, at slightly higher steal. In a profile, the unbatched removals cost about as much as the appends.
 - The decide stage is about 0.8 ms longer than in 0.3.1 without any store. Its cause was not isolated.
 - Results that are never fetched, and all those of a shared store, cost an object each, as before.
