@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
@@ -208,6 +210,7 @@ func (l *Log) checkpointSealedSegments(ctx context.Context, closesAfterError boo
 	l.appendMutex.Unlock()
 	for _, oldest := range sealed {
 		oldest.mutex.Lock()
+		oldest.mayHaveObjects = true
 		_, checkpointErr := l.store.checkpointFile(ctx, oldest.path)
 		if err = errors.Join(err, checkpointErr); err != nil && !closesAfterError {
 			oldest.mutex.Unlock()
@@ -232,7 +235,7 @@ func (l *Log) forgetOldestSegment(oldest *segment) {
 }
 
 // Recover turns the results that other processes have logged into objects. If it cannot write those of a segment, for
-// example to a full disk, it passes them to visitUnmoved and returns the error.
+// example to a full disk, it adopts the segment, passes them to visitUnmoved and returns the error.
 func (l *Log) Recover(ctx context.Context, visitUnmoved func(Name, Output)) error {
 	l.recoveryMutex.Lock()
 	defer l.recoveryMutex.Unlock()
@@ -241,10 +244,32 @@ func (l *Log) Recover(ctx context.Context, visitUnmoved func(Name, Output)) erro
 		defer l.mutex.Unlock()
 		return !l.ownFiles[entry.Name()]
 	})
-	for _, logged := range unmoved {
-		visitUnmoved(logged.name, logged.output)
+	for path, records := range unmoved {
+		err = errors.Join(err, l.adoptSegment(path, records))
+		for _, logged := range records {
+			visitUnmoved(logged.name, logged.output)
+		}
 	}
 	return err
+}
+
+// adoptSegment makes Remove and Checkpoint cover the claimed segment at path, which has records.
+func (l *Log) adoptSegment(path string, records []locatedRecord) error {
+	file, err := vfs.Default.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	adopted := &segment{path: path, file: file, mayHaveObjects: true}
+	l.appendMutex.Lock()
+	defer l.appendMutex.Unlock()
+	l.sealed = append(l.sealed, adopted)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.ownFiles[filepath.Base(path)] = true
+	for _, logged := range records {
+		l.positions[logged.name] = position{adopted, logged.offset}
+	}
+	return nil
 }
 
 // RecoverIdleSegments turns the results in segments that are unchanged for MaxSweepInterval into objects, so that

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -121,6 +122,35 @@ func TestFailedCheckpointKeepsItsSegmentReadable(t *testing.T) {
 	require.NoError(t, os.Remove(obstacle))
 	recoverLog(t, store)
 	require.Equal(t, unmoved, listNames(t, store))
+}
+
+func TestRemovalAfterAPartialCheckpointLeavesNoCopy(t *testing.T) {
+	for _, hasRestarted := range []bool{false, true} {
+		log, store := newTestLog(t)
+		unwritable := makeName(1)
+		unwritable.Window += 1000
+		names := []Name{testName, unwritable}
+		for _, name := range names {
+			require.NoError(t, log.Write(t.Context(), name, newOutput(5)))
+		}
+		obstacle := store.GetPath(path.Dir(unwritable.String()))
+		require.NoError(t, os.WriteFile(obstacle, nil, 0o600))
+		if hasRestarted {
+			log = NewLog(store)
+			require.Error(t, log.Recover(t.Context(), func(Name, Output) {}))
+		} else {
+			require.NoError(t, log.Checkpoint(t.Context()))
+			require.Error(t, log.Checkpoint(t.Context()))
+		}
+		require.NoError(t, os.Remove(obstacle))
+		for _, name := range names {
+			require.NoError(t, log.Remove(t.Context(), name))
+		}
+		require.NoError(t, log.Checkpoint(t.Context()))
+		assert.Empty(t, listSegments(t, store), "hasRestarted=%t", hasRestarted)
+		recoverLog(t, store)
+		assert.Empty(t, listNames(t, store), "hasRestarted=%t", hasRestarted)
+	}
 }
 
 func TestFullOrClosedLogWritesObjects(t *testing.T) {

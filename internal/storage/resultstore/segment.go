@@ -40,6 +40,12 @@ type record struct {
 	output Output
 }
 
+// locatedRecord is a record and its offset in a segment.
+type locatedRecord struct {
+	record
+	offset int64
+}
+
 // CodeResult encodes or decodes a result with its name, except for Output.Length.
 func CodeResult(c *codec.Coder, name *Name, output *Output) {
 	codec.Int(c, &name.Window)
@@ -61,14 +67,14 @@ func appendRecord(buffer []byte, owner string, appended record) []byte {
 }
 
 // decodeRecords omits the records that are removed, damaged or incomplete.
-func decodeRecords(content []byte, owner string) (records []record) {
-	for len(content) >= recordHeaderBytes {
+func decodeRecords(content []byte, owner string) (records []locatedRecord) {
+	for totalBytes := len(content); len(content) >= recordHeaderBytes; {
+		decoded := locatedRecord{offset: int64(totalBytes - len(content))}
 		checksum, length := binary.BigEndian.Uint64(content), binary.BigEndian.Uint32(content[checksumBytes:])
 		if content = content[recordHeaderBytes:]; length == 0 || uint64(length) > uint64(len(content)) {
 			break
 		}
 		if checksum != 0 && checksum == xxh3.HashSeed(content[:length], xxh3.HashString(owner)) {
-			var decoded record
 			decoder := codec.NewDecoder(content[:length])
 			if CodeResult(&decoder, &decoded.name, &decoded.output); decoder.Err() == nil && len(decoded.output.Blocks) > 0 {
 				records = append(records, decoded)
@@ -79,7 +85,7 @@ func decodeRecords(content []byte, owner string) (records []record) {
 	return records
 }
 
-// segment is one that this process has created.
+// segment is one that this process has created, or has adopted after a failed recovery.
 type segment struct {
 	path string
 	// Log.appendMutex protects the two lengths.
@@ -87,6 +93,8 @@ type segment struct {
 
 	mutex sync.RWMutex // A checkpoint holds it exclusively, so that a removal also finds the new object.
 	file  vfs.File     // nil after the checkpoint
+	// mayHaveObjects says that a checkpoint has begun. One that fails leaves the objects that it has written.
+	mayHaveObjects bool
 }
 
 func (s *Store) createSegment(ctx context.Context) (*segment, error) {
@@ -140,12 +148,12 @@ func (g *segment) removeRecord(offset int64) (mayHaveObject bool, err error) {
 		return true, nil
 	}
 	_, err = g.file.WriteAt(make([]byte, checksumBytes), offset)
-	return g.checkUnclaimed() != nil, err
+	return g.mayHaveObjects || g.checkUnclaimed() != nil, err
 }
 
 // checkpointFile writes the results of the segment at path as objects, and then removes it. After an error it also
 // returns the results. A missing file is no error: another process has claimed it, or finished its checkpoint.
-func (s *Store) checkpointFile(ctx context.Context, path string) ([]record, error) {
+func (s *Store) checkpointFile(ctx context.Context, path string) ([]locatedRecord, error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return nil, ignoreMissingFile(err)
@@ -163,7 +171,12 @@ func (s *Store) checkpointFile(ctx context.Context, path string) ([]record, erro
 }
 
 // claimSegments runs checkpointFile for each segment that isSelected accepts. Its writer may still be running.
-func (s *Store) claimSegments(ctx context.Context, isSelected func(fs.DirEntry) bool) (unmoved []record, err error) {
+// unmoved has the results of the segments whose objects could not be written, by path.
+func (s *Store) claimSegments(
+	ctx context.Context,
+	isSelected func(fs.DirEntry) bool,
+) (unmoved map[string][]locatedRecord, err error) {
+	unmoved = map[string][]locatedRecord{}
 	entries, err := os.ReadDir(s.GetPath(logDirectory))
 	err = ignoreMissingFile(err)
 	for _, entry := range entries {
@@ -179,7 +192,9 @@ func (s *Store) claimSegments(ctx context.Context, isSelected func(fs.DirEntry) 
 			path += claimedSuffix
 		}
 		records, checkpointErr := s.checkpointFile(ctx, path)
-		unmoved, err = append(unmoved, records...), errors.Join(err, checkpointErr)
+		if err = errors.Join(err, checkpointErr); len(records) > 0 {
+			unmoved[path] = records
+		}
 	}
 	return unmoved, err
 }
