@@ -66,6 +66,9 @@ func (a *assignedJobs) assignJob(now protocol.Time, job *Job, w *worker) Placeme
 	}
 	placement.OutputLimit = a.scheduleOutputLimit(now.Add(queueWait), job, w)
 	placement.IsExclusive = job.isExclusive
+	if job.hasMaxSlots {
+		placement.MaxSlots = uint32(job.slotCount)
+	}
 	if job.priority == protocol.PriorityConforming {
 		job.flow.recordAssignment(now)
 	}

@@ -30,6 +30,8 @@ type request struct {
 	// healthyService is the simulator's time for the request without faults, or 0 if it has not ended.
 	healthyService time.Duration
 	closed         bool
+	// maxSlots is the Placement.MaxSlots of the latest assignment.
+	maxSlots uint32
 }
 
 type tenantState struct {
@@ -274,7 +276,7 @@ func (c *cluster) cancelRequest(r *request) {
 
 func (c *cluster) dispatchRequest(r *request, placement Placement) {
 	c.lastAssignment++
-	r.worker, r.assignment = placement.Worker, c.lastAssignment
+	r.worker, r.assignment, r.maxSlots = placement.Worker, c.lastAssignment, placement.MaxSlots
 	c.workersByGateway[r.Gateway-1][r.worker] = true
 	c.Schedule(c.DrawCommitDelay(), func() {
 		if c.unreachable[r.worker] {
@@ -365,7 +367,7 @@ func (c *cluster) recordOutcome(r *request, outcome *protocol.Outcome) {
 }
 
 func (c *cluster) getSlotCount(r *request) int {
-	return min(int(r.Features.Size.GetSequences()), c.slots)
+	return min(int(cmp.Or(r.maxSlots, r.Features.Size.GetSequences())), c.slots)
 }
 
 // RecordStart implements executionlog.Recorder.

@@ -68,6 +68,8 @@ type Job struct {
 	isPreemptibleEverywhere bool
 	// isExclusive is protocol.Assignment.IsExclusive.
 	isExclusive bool
+	// hasMaxSlots is set if findWorkerWithinShare has reduced slotCount.
+	hasMaxSlots bool
 	// expected and bound are the guard's own estimate and upper estimate of the
 	// execution time in seconds, or 0 if unknown.
 	expected, bound float64
@@ -130,6 +132,7 @@ type Placement struct {
 	DemoteAfter           time.Duration
 	RejectEarly           bool
 	IsExclusive           bool
+	MaxSlots              uint32
 	MaxPromptDelay        time.Duration
 	OutputLimit           protocol.OutputLimit
 	PinLimit              protocol.PinLimit
@@ -160,6 +163,7 @@ func (p *Placement) ToAssignment(id, watermark protocol.AssignmentID, timeout ti
 		DemoteAfter:    p.DemoteAfter,
 		RejectEarly:    p.RejectEarly,
 		IsExclusive:    p.IsExclusive,
+		MaxSlots:       p.MaxSlots,
 		MaxPromptDelay: p.MaxPromptDelay,
 		OutputLimit:    p.OutputLimit,
 		PinLimit:       p.PinLimit,

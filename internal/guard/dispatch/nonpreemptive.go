@@ -17,7 +17,8 @@ const (
 	otherShardWaitDivisor = 4
 )
 
-// canEverRun reports whether a best-effort job can get its slots. Only short jobs get reserved, non-preemptive ones.
+// canEverRun reports whether a job can get its slots outside any slot share. Only short jobs get
+// reserved, non-preemptive ones.
 func (p *pool) canEverRun(job *Job) bool {
 	if job.isExclusive {
 		return job.slotCount <= p.getPinnedLimit()

@@ -366,6 +366,7 @@ func (p *pool) estimateJob(now protocol.Time, job *Job) {
 		job.flow.busySince = now
 	}
 	job.slotCount = int32(min(job.Features.Size.GetSequences(), max(p.maxWorkerSlots, 1)))
+	job.hasMaxSlots = false
 	job.expected = job.flow.meanExecution
 	job.bound = 0
 	job.length = lengthMedium

@@ -66,6 +66,9 @@ func (q *jobQueue) findWorkerForQueuedJob(now protocol.Time, job *Job) *worker {
 		w = job.findWorkerBeyondAllotment(now)
 	}
 	if w == nil {
+		w = q.findWorkerWithinShare(now, job)
+	}
+	if w == nil {
 		job.flow.pool.reserveSlotsForQueuedJob(now, job)
 	}
 	return w

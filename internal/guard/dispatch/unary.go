@@ -1,5 +1,11 @@
 package dispatch
 
+import (
+	"math"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
 // A worker with a protocol.Registration.UnaryTokenTime cancels every job except a unary generation. It counts as
 // non-preemptive, so it keeps a reserve from those. The other jobs pin nothing, and may borrow the reserve.
 
@@ -45,4 +51,31 @@ func (p *pool) updatePreemption() {
 func (p *pool) isShortByDeclaredTimes(job *Job, maxTokensPerSlot uint32) bool {
 	seconds := p.prefillTokenTime*p.countPrefillTokens(job) + p.unaryTokenTime*(float64(maxTokensPerSlot)+1)
 	return p.pinsOnlyUnary && job.isUnaryGeneration() && maxTokensPerSlot != 0 && seconds <= p.shortSeconds
+}
+
+// findWorkerWithinShare returns a worker or nil for a borrowed job that is wider than both its contract's unused slot
+// share and the slots beyond the reserve. With a worker, it reduces job.slotCount to that share. Only a worker with a
+// unaryTokenTime obeys Placement.MaxSlots: other servers would start all sequences at once.
+func (q *jobQueue) findWorkerWithinShare(now protocol.Time, job *Job) *worker {
+	f := job.flow
+	if job.priority != protocol.PriorityBorrowed || f.pool.unaryTokenTime == 0 || f.pool.canEverRun(job) {
+		return nil
+	}
+	slotCount := job.slotCount
+	unusedSlots := int32(math.Ceil(f.share)) - f.counts[protocol.PriorityConforming] - f.counts[protocol.PriorityBorrowed]
+	if unusedSlots < 1 || unusedSlots >= slotCount {
+		return nil
+	}
+	job.slotCount = unusedSlots
+	w, _ := q.selector.findWorker(now, job)
+	if w == nil || w.unaryTokenTime == 0 {
+		job.slotCount = slotCount
+		return nil
+	}
+	job.hasMaxSlots = true
+	// The last round of sequences may leave slots idle, so the count of rounds is rounded up.
+	sequenceCount := float64(job.Features.Size.GetSequences())
+	timeFactor := math.Ceil(sequenceCount/float64(unusedSlots)) * float64(slotCount) / sequenceCount
+	job.expected, job.bound = job.expected*timeFactor, job.bound*timeFactor
+	return w
 }

@@ -6,6 +6,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 // newUncancellableUnaryScenario has floors that start after long best-effort requests have taken what they can.
@@ -53,4 +57,55 @@ func TestNewLeaderLendsTheReserveToAShortUnaryJob(t *testing.T) {
 		job.Features.Size.MaxTokens = maxTokens
 		assert.Equal(t, isAdmitted, scheduler.Submit(testEpoch, job).Admitted, "max_tokens %d", maxTokens)
 	}
+}
+
+// The reserve has all 4 slots, and the slot share is 2.4.
+func TestWideUnaryJobGetsItsSlotShareOfAnIdleWorker(t *testing.T) {
+	s := newScenario(10*time.Millisecond, shortCommit)
+	s.workers, s.slots, s.unaryTokenTime = 1, 4, 5*time.Millisecond
+	s.tenants = []tenantSpec{{floorRPS: 30}}
+	scheduler := New(Config{})
+	scheduler.SetCatalog(testEpoch, s.buildCatalog())
+	for range 2 {
+		job := newJob(assuredTenant, testEpoch)
+		job.Conforming, job.Features.Size = false, protocol.RequestSize{MaxTokens: 400, Sequences: 40}
+		require.Zero(t, scheduler.Submit(testEpoch, job).Placement.Worker)
+	}
+	job, placement := scheduler.Next(testEpoch)
+	require.NotNil(t, job)
+	assert.EqualValues(t, 3, placement.ToAssignment(1, 1, time.Second).MaxSlots)
+	job, _ = scheduler.Next(testEpoch)
+	assert.Nil(t, job, "the first job holds the whole slot share")
+}
+
+// newWideUnaryScenario has a second contract whose 10 requests each have a sequence for every slot. With two shards,
+// its leader has no estimate of the first one.
+func newWideUnaryScenario(shardCount int) *scenario {
+	s := newScenario(10*time.Millisecond, shortCommit)
+	s.workers, s.slots, s.shards, s.unaryTokenTime = 1, 16, shardCount, 5*time.Millisecond
+	s.runTime = 20 * time.Second
+	s.tenants = []tenantSpec{
+		{floorRPS: 80, rate: 80, size: drawInteractiveSize},
+		{floorRPS: 60, burstSize: 1, start: 4 * time.Second, stop: 14 * time.Second, sequences: 16,
+			size: newFixedSize(400 * time.Millisecond), shard: protocol.ShardID(shardCount - 1)},
+	}
+	return s
+}
+
+func TestWideUnaryJobsCompleteAndDelayNoOtherContract(t *testing.T) {
+	c := newWideUnaryScenario(1).run()
+	assert.Equal(t, 10, c.tenantResults[1].completed)
+	assertLatencyFloor(t, c, 1)
+
+	s := newWideUnaryScenario(2)
+	s.measureFrom = 5 * time.Second // TestWideUnaryJobWithoutAnEstimateDelaysNoOtherContract covers the first request.
+	c = s.run()
+	assert.Equal(t, 9, c.tenantResults[1].completed)
+	assertLatencyFloor(t, c, 1)
+}
+
+func TestWideUnaryJobWithoutAnEstimateDelaysNoOtherContract(t *testing.T) {
+	knownbug.ExpectFailure(t, "late requests", func(t *testing.T) {
+		assert.Zero(t, newWideUnaryScenario(2).run().tenantResults[0].late, "late requests")
+	})
 }

@@ -46,6 +46,9 @@ type Assignment struct {
 	RejectEarly bool
 	// IsExclusive gives the job all the worker's slots, because its prompt would delay any other job.
 	IsExclusive bool
+	// MaxSlots, unless 0, limits the slots of a job of several sequences. It is for a worker with a UnaryTokenTime,
+	// which runs the other sequences afterwards.
+	MaxSlots uint32
 	// MaxPromptDelay, unless 0, is how long best-effort prompts may delay this conforming job in all.
 	// In a best-effort embeddings job, it bounds the summed time of one input of each such job that runs.
 	// It is for a worker with a PrefillTokenTime. In a best-effort unary job that may use the reserve of a worker
@@ -69,8 +72,9 @@ func (a *Assignment) Code(c *codec.Coder) {
 	hasOutputLimit := a.OutputLimit.Tokens != 0
 	hasPinLimit := a.PinLimit.Slots != 0
 	hasMinRunTime := a.MinRunTime != 0
+	hasMaxSlots := a.MaxSlots != 0
 	codec.Flags(c, &a.Preempt, &isProvisional, &a.RejectEarly, &a.IsExclusive, &hasOutputLimit, &hasMaxPromptDelay,
-		&hasPinLimit, &hasMinRunTime)
+		&hasPinLimit, &hasMinRunTime, &hasMaxSlots)
 	if hasPinLimit {
 		codec.Uint(c, &a.PinLimit.Slots)
 		codec.Duration(c, &a.PinLimit.Duration)
@@ -97,6 +101,11 @@ func (a *Assignment) Code(c *codec.Coder) {
 		codec.Duration(c, &a.DemoteAfter)
 	} else if c.IsDecoding() {
 		a.DemoteAfter = 0
+	}
+	if hasMaxSlots {
+		codec.Uint(c, &a.MaxSlots)
+	} else if c.IsDecoding() {
+		a.MaxSlots = 0
 	}
 	codec.Duration(c, &a.PreemptAfter)
 	codec.Duration(c, &a.MaxWait)

@@ -38,7 +38,8 @@ type Job struct {
 	Stream     bool
 	Size       protocol.RequestSize
 	Trace      protocol.TraceContext
-	// SlotCount is one slot for each sequence. An exclusive job, or one of more sequences than slots, takes them all.
+	// SlotCount is one slot for each sequence, up to the worker's Slots and Assignment.MaxSlots.
+	// An exclusive job takes all slots.
 	SlotCount int
 	// Execution is the executor's own state.
 	Execution any

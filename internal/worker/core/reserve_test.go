@@ -21,6 +21,12 @@ func TestJobOverItsPinLimitWaitsAndBlocksNoOther(t *testing.T) {
 	assert.Equal(t, 1, f.worker.GetQueueLength())
 }
 
+func TestJobTakesAtMostItsMaxSlots(t *testing.T) {
+	f := newFixture(core.NewDefaultLimits(), 4, 0)
+	f.sendDispatch(1, func(d *protocol.Dispatch) { d.Size.Sequences, d.Assignment.MaxSlots = 40, 3 })
+	assert.Equal(t, 3, f.worker.GetUsedSlots())
+}
+
 func TestBorrowedJobIsPreemptedOnlyAfterItsMinRunTime(t *testing.T) {
 	f := newFixture(core.NewDefaultLimits(), 1, 0)
 	f.sendDispatch(1, withPriority(protocol.PriorityBorrowed), func(d *protocol.Dispatch) {

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"cmp"
+	"math"
 	"time"
 	"unsafe"
 
@@ -69,7 +71,7 @@ func (w *Worker) getSlotCount(dispatch *protocol.Dispatch) int {
 	if dispatch.Assignment.IsExclusive {
 		return int(max(w.Slots, 1))
 	}
-	return int(min(dispatch.Size.GetSequences(), max(w.Slots, 1)))
+	return int(min(dispatch.Size.GetSequences(), max(w.Slots, 1), cmp.Or(dispatch.Assignment.MaxSlots, math.MaxUint32)))
 }
 
 // canStart reports whether a new job finds enough free slots, which no queued job of its priority or above awaits.
