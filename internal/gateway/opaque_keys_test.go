@@ -15,7 +15,7 @@ import (
 func TestOpaqueKeysRunOnceWhateverTimeTheySeemToCarry(t *testing.T) {
 	c := startCluster(t, devcluster.Options{Guards: 1, Gateways: 2, Workers: 1})
 	keys := []string{
-		"01ARZ3NDEKTSV4RRFFQ69G5FAV", "01arz3ndekTSV4RRFFQ69G5FAV", "02BZK7WX3M9TVB2HGRD5NJ8YSP", // 2016 and 2052
+		"01ARZ3NDEKTSV4RRFFQ69G5FAV", "01arz3ndektsv4rrffq69g5fav", "02BZK7WX3M9TVB2HGRD5NJ8YSP", // 2016 and 2052
 		"01600000-0000-7000-8000-000000000000",
 	}
 	body := formatChat(1, false)
