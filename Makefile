@@ -24,9 +24,9 @@ PROCESS_PARALLELISM = $$(( $(CORE_COUNT) < 20 ? 1 : $(CORE_COUNT) / 10 ))
 build:
 	go build -o bin/floorguard ./cmd/floorguard
 
-# `make lint` runs go vet.
+# `make lint` runs go vet. The simulations allocate much and retain little.
 test:
-	@go test -vet off -timeout 20m $(FAST_PACKAGES)
+	@GOGC=400 go test -vet off -timeout 20m $(FAST_PACKAGES)
 
 test-timed:
 	go test -p $(PACKAGE_PARALLELISM) -timeout 10m $(SOCKET_PACKAGES)

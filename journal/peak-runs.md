@@ -178,3 +178,28 @@ The same near the release. No run missed a floor, and the median CPU time again 
 | `a86aa8b` | 38 | Pass | 0 | 52 | 196 |
 | `1f7e783` | 22 | Pass | 0 | 47 | 163 |
 | `a86aa8b` | 41 | Pass | 1,643 | 61 | 378 |
+
+## With the result store and credits
+
+`scenarios/corvane.yaml` on a 32-core machine, alternated with 0.3.1. Latencies and CPU times are ranges over the four phases at full load.
+
+| Build | Verdict | Mean steal | Added p50, ms | Added p99, ms | Worker µs | Guard µs |
+|---|---|---|---|---|---|---|
+| 0.3.1 | P7 failed | 3-7% | 34-54 | 95-172 | 17-21 | 23-28 |
+| `0e6c6a0f`, an object for each result | P7 failed, 29 floors missed | 1-2% | 40-105 | 108-688 | 22-24 | 24-29 |
+| 0.3.1 | P7 failed | 0% | 24-27 | 52-264 | 17-19 | 24-26 |
+| `0e6c6a0f` | P7 failed | 1-3% | 39-107 | 164-389 | 20-24 | 24-29 |
+| 0.3.1 | P7 failed | 0% | 25-27 | 56-270 | 17-19 | 24-26 |
+| `0e6c6a0f` | Collapsed: 2,622 floors missed, and P6 failed | 10-23% | 516-1,276 | 2,769-12,674 | | |
+| 0.3.1 | P7 failed | 4-9% | 36-68 | 108-264 | 18-21 | 23-28 |
+| `a0200210`, with the [result log](result-log.md) | Passed | 0-1% | 28-32 | 65-75 | 19-20 | 24-26 |
+| 0.3.1 | Passed | 0-3% | 28-30 | 58-80 | 16-17 | 22-25 |
+| `a0200210` | P7 failed for one contract | 1-3% | 32-43 | 69-100 | 19-20 | 23-25 |
+| 0.3.1 | Passed | 1-2% | 25-33 | 47-107 | 17 | 22-25 |
+| `a0200210` | Passed | 0% | 26-29 | 58-71 | 19-20 | 24-26 |
+
+The first six runs shared one machine, and the last six another. The stalls of about 260 ms in 0.3.1's runs without steal were not traced.
+The text of the P6 violation was not kept. A smaller collapse showed a credit for a delivered result, which [credits.md](credits.md) describes with its fix.
+
+I expected the store to be free at this scenario's 0.5% of asynchronous requests. That share is 900 results a second, and each cost its worker's only thread 0.9 ms.
+What remains is about 3 µs a request in the workers, 1 in the guards, and 3% of the whole run's CPU time.
