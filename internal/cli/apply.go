@@ -108,7 +108,9 @@ func printApplyResult(output io.Writer, result *admin.ApplyResult, dryRun bool) 
 
 func formatChange(change admin.Change) string {
 	subject := strings.TrimSpace(change.Kind + " " + change.Tenant)
-	if change.Model != "" {
+	if change.Kind == "model" {
+		subject += " " + change.Model
+	} else if change.Model != "" {
 		subject += "/" + change.Model
 	}
 	var fields []string

@@ -16,6 +16,8 @@ import (
 // TenantsFile is the desired tenants and contracts. Its JSON form is the admin API's.
 type TenantsFile struct {
 	Settings Settings `yaml:"settings,omitempty" json:"settings,omitzero"`
+	// Models is nil if the file has no such list.
+	Models []Model `yaml:"models,omitempty" json:"models,omitzero"`
 	// Tenants is nil if the file has no such list, and empty if the list is.
 	Tenants []Tenant `yaml:"tenants" json:"tenants"`
 }
@@ -84,7 +86,7 @@ func CheckName(name string) error {
 }
 
 func (f *TenantsFile) validate(document *Document) error {
-	if f.Tenants == nil && f.Settings == (Settings{}) {
+	if f.Tenants == nil && f.Models == nil && f.Settings == (Settings{}) {
 		return document.Errorf(nil, `expected a "tenants" list; write "tenants: []" for none`)
 	}
 	if err := rejectExplicitZeros(document, []any{"settings"}, []optionalField{
@@ -98,6 +100,9 @@ func (f *TenantsFile) validate(document *Document) error {
 		if err := catalog.CheckResultStore(f.Settings.ResultStore); err != nil {
 			return document.Errorf([]any{"settings", "result_store"}, "%w", err)
 		}
+	}
+	if err := f.validateModels(document); err != nil {
+		return err
 	}
 	firstIndexes := make(map[string]int, len(f.Tenants))
 	for index, tenant := range f.Tenants {

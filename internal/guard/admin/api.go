@@ -41,7 +41,7 @@ func (r *ApplyResult) GetEffectiveDelay() time.Duration {
 // Change is one created, updated or deleted object.
 type Change struct {
 	Action string `json:"action"` // create, update or delete
-	Kind   string `json:"kind"`   // settings, tenant or contract
+	Kind   string `json:"kind"`   // settings, model, tenant or contract
 	Tenant string `json:"tenant,omitempty"`
 	Model  string `json:"model,omitempty"`
 	// Fields lists the fields whose values differ.

@@ -95,6 +95,9 @@ func buildApplyCommand(body ApplyRequest, gateways []guard.GatewayContact) (cont
 		if err := current.ReplaceResultStore(body.Settings.ResultStore, change); err != nil {
 			return err
 		}
+		if err := applyModels(body, current, change); err != nil {
+			return err
+		}
 		if err := control.ApplyTenants(specs, body.Prune)(current, change); err != nil {
 			return err
 		}
@@ -212,6 +215,7 @@ func listChanges(before, after *catalog.Catalog) []Change {
 		listSettingsFields(before),
 		listSettingsFields(after),
 	)
+	changes = appendModelChanges(changes, before, after)
 	oldPlan, newPlan := before.Plans.GetLatest(), after.Plans.GetLatest()
 	contracts := slices.Concat(oldPlan.Contracts, newPlan.Contracts)
 	slices.SortFunc(contracts, catalog.CompareContracts)

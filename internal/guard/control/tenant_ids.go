@@ -63,6 +63,11 @@ func checkNewIDs(current *catalog.Catalog, now protocol.Time, change *catalog.Ch
 	for _, model := range change.Models {
 		highestID = max(highestID, uint32(model.ID))
 	}
+	for _, model := range change.ListedModels {
+		if current.GetListedModel(model.ID) == nil {
+			highestID = max(highestID, uint32(model.ID))
+		}
+	}
 	return checkIDLead(current, now, highestID)
 }
 

@@ -84,6 +84,8 @@ type Change struct {
 	GatewayRegistryStart protocol.Time
 	// Clocks replaces the catalog's if it has a period.
 	Clocks Clocks
+	// ListedModels replace the catalog's entries of the same IDs.
+	ListedModels []ListedModel
 	// Checkpoint does not alter the catalog.
 	Checkpoint CheckpointPart
 }
@@ -176,8 +178,10 @@ func (h *Change) Code(c *codec.Coder) {
 	}
 	if version >= formatVersion {
 		h.Clocks.Code(c)
+		codec.Slice(c, &h.ListedModels)
 	} else if c.IsDecoding() {
 		h.Clocks = Clocks{}
+		h.ListedModels = nil
 	}
 }
 
@@ -211,6 +215,7 @@ type Catalog struct {
 	Clocks           Clocks
 	ResultStores     []ResultStore
 	Gateways         Gateways
+	ListedModels     []ListedModel
 	// GatewayRegistryStart is the time from which gateways register. Those of releases up to 0.3.1 did not.
 	GatewayRegistryStart protocol.Time
 	// ChecksReservations never returns to false.
@@ -221,6 +226,8 @@ type Catalog struct {
 	tenantsByName map[string]protocol.TenantID
 	modelsByName  map[string]protocol.ModelID
 	keysByHash    map[SecretHash]protocol.KeyID
+	// listedModelsByName has the highest ID of each name.
+	listedModelsByName map[string]protocol.ListedModelID
 }
 
 // Apply returns the catalog after change, whose lists it may retain. A list that
@@ -295,6 +302,11 @@ func (c *Catalog) ApplyReusingWorkers(change *Change) *Catalog {
 	if len(change.Models) > 0 {
 		next.modelsByName = buildIndex(next.Models, func(m *Model) (string, protocol.ModelID) { return m.Name, m.ID })
 	}
+	if len(change.ListedModels) > 0 {
+		next.ListedModels = merge(c.ListedModels, change.ListedModels, func(m *ListedModel) uint64 { return uint64(m.ID) })
+		next.listedModelsByName = buildIndex(next.ListedModels,
+			func(m *ListedModel) (string, protocol.ListedModelID) { return m.Name, m.ID })
+	}
 	if len(change.Keys) > 0 {
 		next.keysByHash = buildIndex(next.Keys, func(k *Key) (SecretHash, protocol.KeyID) { return k.Hash, k.ID })
 	}
@@ -342,6 +354,7 @@ func (c *Catalog) Snapshot() *Change {
 		UnmergedShards:     c.UnmergedShards,
 		Clocks:             c.Clocks,
 		ResultStores:       c.ResultStores,
+		ListedModels:       c.ListedModels,
 
 		Gateways:             c.Gateways,
 		GatewayRegistryStart: c.GatewayRegistryStart,
