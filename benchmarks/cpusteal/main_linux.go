@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"runtime"
 	"time"
+	"unsafe"
 
 	"github.com/spf13/pflag"
 	"golang.org/x/sys/unix"
@@ -77,9 +78,14 @@ func occupyCore(core int, share float64, started chan<- error) {
 	meanPause := float64(minSlice+maxSlice) / 2 * (1 - share) / share
 	for {
 		pause := unix.NsecToTimespec(int64(rand.ExpFloat64() * meanPause))
-		// The runtime's preemption signal can interrupt the pause.
-		for errors.Is(unix.Nanosleep(&pause, &pause), unix.EINTR) {
-			continue
+		// The call is raw, because an ordinary one wakes the runtime's monitor thread, which took a further 3%.
+		for errno := unix.EINTR; errno == unix.EINTR; {
+			_, _, errno = unix.RawSyscall(
+				unix.SYS_NANOSLEEP,
+				uintptr(unsafe.Pointer(&pause)),
+				uintptr(unsafe.Pointer(&pause)),
+				0,
+			)
 		}
 		for end := time.Now().Add(minSlice + rand.N(maxSlice-minSlice)); time.Now().Before(end); {
 			continue
