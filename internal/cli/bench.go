@@ -99,7 +99,7 @@ func newBenchCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "bench",
 		Short: "Offer a scenario's load and faults, and check every promise",
-		Long: `Offer a scenario's load and faults, and check promises P1 to P9 from the clients' and the
+		Long: `Offer a scenario's load and faults, and check promises P1 to P10 from the clients' and the
 workers' own records. The exit status is non-zero if a promise is broken or the run is void.
 
 Without --cluster, bench starts the scenario's cluster on loopback. With it, bench creates the

@@ -56,7 +56,7 @@ func runScenarioFile(t *testing.T, path string) *scenarioRun {
 	run := runBench(t, path)
 	for _, promise := range run.Promises {
 		switch promise.ID {
-		case "P7", "P8":
+		case "P7", "P8", "P10":
 		case "P9":
 			assert.Empty(t, promise.Violations, promise.ID)
 		default:

@@ -1,11 +1,11 @@
-// Package checker verifies promises P1 to P9 from the files of a benchmark run (package history).
+// Package checker verifies promises P1 to P10 from the files of a benchmark run (package history).
 // It imports nothing of the product: its sources are the clients' attempts, the workers'
 // execution logs, the injected faults, and the audit export and usage as a customer gets them.
 //
 // The check has three steps. Packing splits all records into partitions on disk by request number,
 // and can be done on the machines that hold the records.
 // Each partition is then sorted and checked request by request, which decides P4, P5, P6 and P9 and
-// fills an aggregate of windows and latencies. The merged aggregate decides P1, P2, P3, P7 and P8.
+// fills an aggregate of windows and latencies. The merged aggregate decides P1, P2, P3, P7, P8 and P10.
 package checker
 
 import (

@@ -43,6 +43,7 @@ type deadlineSample struct {
 	gateway   uint16
 	exclusion exclusion
 	onTime    bool
+	tokenRate tokenRateResult
 	// conforming is by the checker's own token bucket, loggedConforming by the guard's.
 	conforming, loggedConforming bool
 }
@@ -62,7 +63,7 @@ func (s *deadlineSample) getCounts() OnTime {
 	return OnTime{Covered: 1, Late: 1}
 }
 
-// sampleDeadlines records each assured ticket of a request for P7 and P8.
+// sampleDeadlines records each assured ticket of a request for P7, P8 and P10.
 func (t *aggregate) sampleDeadlines(r *request) {
 	deadline := int64(t.run.Tenants[r.key.Tenant].DeadlineMs) * 1000
 	for index := range r.tickets {
@@ -73,6 +74,7 @@ func (t *aggregate) sampleDeadlines(r *request) {
 		sample := deadlineSample{
 			arrival:          ticket.origin.GetSendTime(),
 			added:            noLatency,
+			tokenRate:        t.getTokenRateResult(r, ticket),
 			gateway:          ticket.origin.Gateway,
 			loggedConforming: ticket.admit != nil && ticket.admit.Conforming,
 		}
@@ -227,7 +229,7 @@ func (t *aggregate) classifySamples(tenant history.Tenant, samples []deadlineSam
 	}
 }
 
-// checkDeadlines checks P7 for each contract over the whole run, and collects the added latencies.
+// checkDeadlines checks P7 and P10 for each contract over the whole run, and collects the added latencies.
 func (t *aggregate) checkDeadlines(report *Report) {
 	runInParallel(len(t.tenants), func(index int) {
 		if samples := t.tenants[index].samples; len(samples) > 0 {
@@ -265,6 +267,7 @@ func (t *aggregate) checkDeadlines(report *Report) {
 				}
 			}
 		}
+		t.checkTokenRate(tenant, t.tenants[index].samples)
 		t.tenants[index].samples = nil
 		for phase, counts := range byPhase {
 			row := &report.Phases[phase]

@@ -265,7 +265,7 @@ func (t *aggregate) fillPromises(report *Report) {
 		present        bool
 	}{
 		{"audit export", "P2 P3 P4 P5 P6", t.hasAudit},
-		{"execution logs", "P3 P4 P5 P6 P7 P8", t.hasExecutions},
+		{"execution logs", "P3 P4 P5 P6 P7 P8 P10", t.hasExecutions},
 		{"usage", "P6", t.usage != nil},
 		{"replay", "P6", t.replay != nil},
 	}
@@ -281,7 +281,7 @@ func (t *aggregate) fillPromises(report *Report) {
 			result.Verdict = VerdictNotExercised
 		}
 		for _, source := range sources {
-			if !source.present && strings.Contains(source.promises, promise.id) {
+			if !source.present && slices.Contains(strings.Fields(source.promises), promise.id) {
 				result.Verdict = VerdictPartial
 				result.MissingSources = append(result.MissingSources, source.name)
 			}
@@ -298,7 +298,7 @@ func (t *aggregate) fillPromises(report *Report) {
 		}
 		// A generator that sends late also reads late, so its latencies prove nothing.
 		isSaturated := promise.id == "P7" && len(t.examples[ruleCPUSaturated]) > 0
-		if lagged && !isSaturated && (promise.id == "P7" || promise.id == "P8") {
+		if lagged && !isSaturated && (promise.id == "P7" || promise.id == "P8" || promise.id == "P10") {
 			result.Verdict = VerdictVoid
 		}
 		if result.Verdict == VerdictFail {

@@ -37,6 +37,7 @@ const (
 	ruleCrossTenantAccess
 	ruleIDCollision
 	ruleClassGranted
+	ruleTokenRateMissed
 	ruleCount
 )
 
@@ -74,6 +75,7 @@ var rules = [ruleCount]struct{ promise, name string }{
 	ruleCrossTenantAccess:   {"P9", "foreign_access"},
 	ruleIDCollision:         {"P9", "id_collision"},
 	ruleClassGranted:        {"P9", "class_granted"},
+	ruleTokenRateMissed:     {"P10", "token_rate_missed"},
 }
 
 // promises names each promise and the unit in which the report counts what was checked.
@@ -87,4 +89,5 @@ var promises = []struct{ id, name, unit string }{
 	{"P7", "Latency floor", "covered requests"},
 	{"P8", "Time budget", "seconds with a slow learner"},
 	{"P9", "Isolation", "cross-tenant probes"},
+	{"P10", "Token rate", "covered streams"},
 }

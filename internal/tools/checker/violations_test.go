@@ -103,6 +103,10 @@ var brokenHistories = []struct {
 		f.addFault("worker-2", "worker", history.EffectUnreachable, 2, 30)
 		f.capacities = []history.Capacity{{Time: getTime(4.5), LiveRPS: 6, ReservedRPS: 6, ShortfallRPS: 4}}
 	}},
+	{"a stream is below its contract's token rate", []rule{ruleTokenRateMissed}, func(f *fixture, _ *records) {
+		f.run.Tenants[acme].MinOutputTokensPerSecond = 51
+		f.addStream(acme, getTime(5), 20*millisecond)
+	}},
 	{"a worker runs five requests on four slots", []rule{ruleSlotsExceeded}, func(f *fixture, _ *records) {
 		for range 5 {
 			f.addCompletion(hobby, getTime(5), false)

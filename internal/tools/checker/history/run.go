@@ -69,6 +69,8 @@ type Tenant struct {
 	DeadlineMs int    `json:"deadline_ms,omitempty"`
 	// Burst is the token bucket's depth, or 0 for the contract default.
 	Burst int `json:"burst,omitempty"`
+	// MinOutputTokensPerSecond is 0 if the contract states no token rate.
+	MinOutputTokensPerSecond int `json:"min_output_tokens_per_second,omitempty"`
 	// Shard is the contract's index in Run.ShardVoters.
 	Shard int `json:"shard,omitempty"`
 	// SendsKeyless says that some of the tenant's requests have no Idempotency-Key.
