@@ -36,8 +36,9 @@ type decider struct {
 }
 
 // findDecided returns an earlier session's decision on an attempt, or nil. gateway may be nil.
+// Only a resent attempt can have one, and the search is linear in the gateway's unconfirmed decisions.
 func findDecided(gateway *ledger.Gateway, attempt *protocol.Attempt) *ledger.Decided {
-	if gateway == nil {
+	if gateway == nil || !attempt.Resent {
 		return nil
 	}
 	return gateway.FindDecided(attempt.Handle)
