@@ -26,6 +26,7 @@ var inheritedOptions = []struct{ level, name, value int }{
 	{unix.IPPROTO_TCP, unix.TCP_KEEPINTVL, keepaliveSeconds},
 	{unix.IPPROTO_TCP, unix.TCP_KEEPCNT, keepaliveCount},
 	{unix.SOL_SOCKET, unix.SO_KEEPALIVE, 1},
+	{unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1},
 }
 
 // listener accepts in the loop's rounds, with two raw system calls a connection. A net.TCPListener and Adopt need
@@ -86,6 +87,7 @@ func (l *listener) adoptAccepted(descriptor int, remote net.Addr) (net.Conn, err
 	if err != nil {
 		return nil, err
 	}
+	socket.hasTimestamps = true
 	if l.hasEarlierConns {
 		_ = socket.setInheritedOptions() // As in package net, the connection is usable without them.
 	}

@@ -48,6 +48,9 @@ type Socket struct {
 
 	mutex      sync.Mutex // held during each system call; protects descriptor
 	descriptor int        // -1 once closed
+	// hasTimestamps, isDiscarding and lastArrival, in Unix nanoseconds or 0, belong to the reader: see arrival.go.
+	hasTimestamps, isDiscarding bool
+	lastArrival                 int64
 	// acceptedBytes counts the output that the kernel has accepted.
 	acceptedBytes atomic.Int64
 
@@ -204,7 +207,7 @@ func (s *Socket) tryRead(buffer []byte) (int, error) {
 	} else if !s.mayHaveInput.Swap(false) {
 		return 0, ErrWouldBlock
 	}
-	count, err := ReadDescriptor(s.descriptor, buffer)
+	count, err := s.receive(buffer)
 	if err == syscall.EAGAIN {
 		return 0, ErrWouldBlock
 	}

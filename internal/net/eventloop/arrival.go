@@ -1,0 +1,24 @@
+package eventloop
+
+import "time"
+
+// discardBuffer is the target of every Discard. Linux does not write to it, and nothing reads it.
+var discardBuffer [readBudgetBytes]byte
+
+// Discard is a Read of up to byteCount bytes that nobody needs. On Linux it copies nothing.
+func (s *Socket) Discard(byteCount int) (int, error) {
+	s.isDiscarding = true
+	count, err := s.Read(discardBuffer[:min(byteCount, len(discardBuffer))])
+	s.isDiscarding = false
+	return count, err
+}
+
+// MeasureReadAge returns the time since the kernel received the last packet that a Read has consumed. It needs no
+// system call, but is measured on the wall clock, which may step. isKnown is false before RecordArrivals.
+// Only the socket's reader may call it.
+func (s *Socket) MeasureReadAge() (age time.Duration, isKnown bool) {
+	if s.lastArrival == 0 {
+		return 0, false
+	}
+	return time.Duration(time.Now().UnixNano() - s.lastArrival), true
+}
