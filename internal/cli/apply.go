@@ -121,6 +121,8 @@ func formatChange(change admin.Change) string {
 				values = append(values, fmt.Sprintf("%.0f", number))
 			} else if value != nil {
 				values = append(values, fmt.Sprint(value))
+			} else if change.Action == "update" {
+				values = append(values, "none")
 			}
 		}
 		fields = append(fields, field.Name+" "+strings.Join(values, " -> "))

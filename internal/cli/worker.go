@@ -48,6 +48,8 @@ func newWorkerCommand() *cobra.Command {
 		0,
 		"requests per second that the worker sustains; floors are sold against it (required)",
 	)
+	flags.Uint32Var(&config.CapacityTokens, "capacity-tokens-per-second", 0,
+		"the same capacity in weighted tokens per second; token floors are sold against it")
 	flags.IntVar(
 		&config.Count,
 		"count",

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -43,14 +44,42 @@ type Tenant struct {
 
 // Contract is a tenant's floor for one model. A zero optional field means its default.
 type Contract struct {
-	Model            string `yaml:"model" json:"model"`
-	FloorRPS         uint32 `yaml:"floor_rps" json:"floor_rps"`
+	Model    string `yaml:"model" json:"model"`
+	FloorRPS uint32 `yaml:"floor_rps,omitempty" json:"floor_rps"`
+	// FloorTokens replaces FloorRPS. Burst is then in weighted tokens too.
+	FloorTokens      uint32 `yaml:"floor_tokens_per_second,omitempty" json:"floor_tokens_per_second,omitempty"`
 	DeadlineMS       uint32 `yaml:"deadline_ms" json:"deadline_ms"`
 	Burst            uint32 `yaml:"burst,omitempty" json:"burst,omitempty"`
 	MaxRequestBytes  uint32 `yaml:"max_request_bytes,omitempty" json:"max_request_bytes,omitempty"`
 	MaxRequestTokens uint32 `yaml:"max_request_tokens,omitempty" json:"max_request_tokens,omitempty"`
 	// FloorBytesPerSecond is the rate of bodies for which gateways reserve memory.
 	FloorBytesPerSecond uint32 `yaml:"floor_bytes_per_second,omitempty" json:"floor_bytes_per_second,omitempty"`
+	MaxConcurrency      uint32 `yaml:"max_concurrency,omitempty" json:"max_concurrency,omitempty"`
+	MinOutputRate       uint32 `yaml:"min_output_tokens_per_second,omitempty" json:"min_output_tokens_per_second,omitempty"`
+	// Overflow is OverflowSpill or OverflowReject.
+	Overflow string    `yaml:"overflow,omitempty" json:"overflow,omitempty"`
+	StartsAt time.Time `yaml:"starts_at,omitempty" json:"starts_at,omitzero"`
+	EndsAt   time.Time `yaml:"ends_at,omitempty" json:"ends_at,omitzero"`
+}
+
+// The values of Contract.Overflow.
+const (
+	OverflowSpill  = "spill"
+	OverflowReject = "reject"
+)
+
+// CheckTerms returns the key of an invalid overflow, starts_at or ends_at, and the reason.
+func (c *Contract) CheckTerms() (key string, err error) {
+	isInvalid := func(bound time.Time) bool { return !bound.IsZero() && (bound.Unix() <= 0 || bound.Nanosecond() != 0) }
+	switch {
+	case c.Overflow != "" && c.Overflow != OverflowSpill && c.Overflow != OverflowReject:
+		return "overflow", fmt.Errorf("overflow must be %s or %s, got %q", OverflowSpill, OverflowReject, c.Overflow)
+	case isInvalid(c.StartsAt):
+		return "starts_at", errors.New("starts_at must be a whole second after 1970")
+	case isInvalid(c.EndsAt) || !c.EndsAt.IsZero() && !c.EndsAt.After(c.StartsAt):
+		return "ends_at", errors.New("ends_at must be a whole second after 1970 and after starts_at")
+	}
+	return "", nil
 }
 
 // LoadTenants reads and validates the tenants file at path.
@@ -135,15 +164,22 @@ func (t Tenant) validateContracts(document *Document, tenantPath []any) error {
 		switch {
 		case models[contract.Model]:
 			return document.Errorf(append(path, "model"), "tenant %q has a second contract for model %q", t.Name, contract.Model)
-		case contract.FloorRPS == 0:
-			return document.Errorf(append(path, "floor_rps"), "tenant %q: floor_rps is required and must be positive", t.Name)
+		case contract.FloorRPS == 0 && contract.FloorTokens == 0:
+			return document.Errorf(append(path, "floor_rps"),
+				"tenant %q: floor_rps is required and must be positive, unless floor_tokens_per_second is", t.Name)
+		case contract.FloorRPS != 0 && contract.FloorTokens != 0:
+			return document.Errorf(append(path, "floor_tokens_per_second"),
+				"tenant %q: a contract has either floor_rps or floor_tokens_per_second", t.Name)
+		case contract.Burst != 0 && contract.Burst < contract.FloorTokens:
+			return document.Errorf(append(path, "burst"),
+				"tenant %q: burst %d is below floor_tokens_per_second %d", t.Name, contract.Burst, contract.FloorTokens)
 		case contract.DeadlineMS == 0:
 			return document.Errorf(
 				append(path, "deadline_ms"),
 				"tenant %q: deadline_ms is required and must be positive",
 				t.Name,
 			)
-		case contract.Burst > contract.FloorRPS:
+		case contract.FloorRPS != 0 && contract.Burst > contract.FloorRPS:
 			return document.Errorf(
 				append(path, "burst"),
 				"tenant %q: burst %d exceeds floor_rps %d",
@@ -152,9 +188,14 @@ func (t Tenant) validateContracts(document *Document, tenantPath []any) error {
 				contract.FloorRPS,
 			)
 		}
+		if key, err := contract.CheckTerms(); err != nil {
+			return document.Errorf(append(path, key), "tenant %q: %w", t.Name, err)
+		}
 		models[contract.Model] = true
 		if err := rejectExplicitZeros(document, path, []optionalField{
 			{"burst", int64(contract.Burst)},
+			{"max_concurrency", int64(contract.MaxConcurrency)},
+			{"min_output_tokens_per_second", int64(contract.MinOutputRate)},
 			{"max_request_bytes", int64(contract.MaxRequestBytes)},
 			{"max_request_tokens", int64(contract.MaxRequestTokens)},
 			{"floor_bytes_per_second", int64(contract.FloorBytesPerSecond)},

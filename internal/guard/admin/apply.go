@@ -6,10 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/floorguard/floorguard/internal/cli/config"
-	"github.com/floorguard/floorguard/internal/gateway/allowance"
 	"github.com/floorguard/floorguard/internal/guard"
 	"github.com/floorguard/floorguard/internal/guard/control"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
@@ -75,10 +73,11 @@ func buildApplyCommand(body ApplyRequest, gateways []guard.GatewayContact) (cont
 			OpaqueIdempotencyKeys: tenant.OpaqueIdempotencyKeys,
 		}
 		for _, contract := range tenant.Contracts {
-			specs[index].Contracts = append(specs[index].Contracts, control.ContractSpec{
-				Model: contract.Model, FloorRPS: contract.FloorRPS, Deadline: time.Duration(contract.DeadlineMS) * time.Millisecond,
-				Burst: contract.Burst, MaxRequestBytes: contract.MaxRequestBytes, MaxRequestTokens: contract.MaxRequestTokens,
-				FloorBytesPerSecond: contract.FloorBytesPerSecond})
+			spec, err := convertContract(&contract)
+			if err != nil {
+				return nil, fmt.Errorf("tenant %q, model %q: %w", tenant.Name, contract.Model, err)
+			}
+			specs[index].Contracts = append(specs[index].Contracts, spec)
 		}
 	}
 	return func(current *catalog.Catalog, change *catalog.Change) error {
@@ -114,17 +113,18 @@ func buildApplyCommand(body ApplyRequest, gateways []guard.GatewayContact) (cont
 
 // listWarnings reports thin headroom, and what exists in the cluster although the request omits it.
 func listWarnings(body ApplyRequest, after *catalog.Catalog) []string {
-	warnings, contracts := []string{}, after.Plans.GetLatest().Contracts
-	floorSums := control.SumFloors(contracts)
+	warnings, contracts := []string{}, after.ListContracts()
+	floorSums := catalog.SumFloors(after.Plans.GetLatest().Contracts)
 	for _, model := range after.Models {
-		if required := deadlineHeadroom * float64(floorSums[model.ID]); float64(model.LiveCapacityRPS) < required {
+		floorSum := model.EstimateRPS(floorSums[model.ID])
+		if required := deadlineHeadroom * float64(floorSum); float64(model.LiveCapacityRPS) < required {
 			warnings = append(
 				warnings,
 				fmt.Sprintf(
 					"model %q has %d requests/s of live capacity for floors of %d; deadlines (P7) need %.2f times the floors, or %v",
 					model.Name,
 					model.LiveCapacityRPS,
-					floorSums[model.ID],
+					floorSum,
 					deadlineHeadroom,
 					required,
 				),
@@ -133,8 +133,15 @@ func listWarnings(body ApplyRequest, after *catalog.Catalog) []string {
 	}
 	omittedTenants, omittedContracts := len(listTenantNames(after))-len(body.Tenants), len(contracts)
 	for _, tenant := range body.Tenants {
-		omittedContracts -= len(tenant.Contracts)
+		for _, contract := range tenant.Contracts {
+			if hasEnded(&contract, after) {
+				warnings = append(warnings, fmt.Sprintf("contract %q has ended", tenant.Name+"/"+contract.Model))
+			} else {
+				omittedContracts--
+			}
+		}
 	}
+	warnings = append(warnings, listConcurrencyWarnings(after)...)
 	if body.Tenants != nil && omittedTenants+omittedContracts > 0 {
 		warnings = append(
 			warnings,
@@ -185,28 +192,6 @@ func listTenantFields(tenant *catalog.Tenant) []field {
 	}
 }
 
-func listContractFields(contract *catalog.Contract) []field {
-	if contract == nil {
-		return nil
-	}
-	var maxRequestTokens any = contract.MaxRequestTokens
-	if contract.MaxRequestTokens == 0 {
-		maxRequestTokens = "unlimited"
-	}
-	var floorBytesPerSecond any = "unlimited"
-	if rate, isLimiting := allowance.GetByteRate(contract); isLimiting {
-		floorBytesPerSecond = rate
-	}
-	return []field{
-		{"floor_rps", contract.FloorRPS},
-		{"deadline_ms", contract.Deadline.Milliseconds()},
-		{"burst", contract.Burst},
-		{"max_request_bytes", contract.MaxRequestBytes},
-		{"max_request_tokens", maxRequestTokens},
-		{"floor_bytes_per_second", floorBytesPerSecond},
-	}
-}
-
 // listChanges compares settings, tenants and the newest contracts. Each tenant precedes its contracts.
 func listChanges(before, after *catalog.Catalog) []Change {
 	changes := appendChange(
@@ -216,7 +201,7 @@ func listChanges(before, after *catalog.Catalog) []Change {
 		listSettingsFields(after),
 	)
 	changes = appendModelChanges(changes, before, after)
-	oldPlan, newPlan := before.Plans.GetLatest(), after.Plans.GetLatest()
+	oldPlan, newPlan := catalog.Plan{Contracts: before.ListContracts()}, catalog.Plan{Contracts: after.ListContracts()}
 	contracts := slices.Concat(oldPlan.Contracts, newPlan.Contracts)
 	slices.SortFunc(contracts, catalog.CompareContracts)
 	contracts = slices.CompactFunc(
@@ -257,7 +242,7 @@ func appendChange(changes []Change, change Change, before, after []field) []Chan
 		change.Action, after = "delete", make([]field, len(before))
 	}
 	for index := range before {
-		if before[index] != after[index] {
+		if before[index].value != after[index].value {
 			change.Fields = append(
 				change.Fields,
 				FieldChange{cmp.Or(before[index].name, after[index].name), before[index].value, after[index].value},

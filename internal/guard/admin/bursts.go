@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/floorguard/floorguard/internal/guard/control"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
@@ -46,9 +45,9 @@ func findWorstBurstLoad(model catalog.Model, plan *catalog.Plan) (worst burstLoa
 
 // checkBursts refuses a change that creates or raises an excess. In a shortfall the model's usual capacity is unknown.
 func checkBursts(before, after *catalog.Catalog) error {
-	floorSums := control.SumFloors(after.Plans.GetLatest().Contracts)
+	floorSums := catalog.SumFloors(after.Plans.GetLatest().Contracts)
 	for _, model := range after.Models {
-		if floorSums[model.ID] > model.LiveCapacityRPS {
+		if !floorSums[model.ID].Fits(model.GetCapacity()) {
 			continue
 		}
 		load := findWorstBurstLoad(model, after.Plans.GetLatest())

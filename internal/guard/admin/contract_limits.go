@@ -14,8 +14,8 @@ const bytesPerMiB = 1 << 20
 // checkContractLimits refuses a change to a contract that no gateway or ticket could honour. A contract that was
 // accepted earlier does not block an unrelated change.
 func checkContractLimits(before, after *catalog.Catalog) error {
-	previousPlan := before.Plans.GetLatest()
-	for _, contract := range after.Plans.GetLatest().Contracts {
+	previousPlan := catalog.Plan{Contracts: before.ListContracts()}
+	for _, contract := range after.ListContracts() {
 		var previous catalog.Contract
 		if found := previousPlan.FindContract(contract.Tenant, contract.Model); found != nil {
 			previous = *found

@@ -113,10 +113,11 @@ func SetWorkerDrained(name string, drained, force bool) Command {
 		worker := current.Workers[index]
 		if drained && !force && worker.CountsAsCapacity() {
 			model := current.GetModel(worker.ModelID)
-			floorSum := max(model.FloorSumRPS, SumFloors(current.Plans.GetLatest().Contracts)[model.ID])
-			if remaining := model.LiveCapacityRPS - uint64(worker.CapacityRPS); remaining < floorSum {
+			floorSum := model.GetFloorSum().Max(catalog.SumFloors(current.Plans.GetLatest().Contracts)[model.ID])
+			remaining := catalog.Rates{Requests: model.LiveCapacityRPS - uint64(worker.CapacityRPS), Tokens: model.LiveCapacityTokens - uint64(worker.CapacityTokens)}
+			if !floorSum.Fits(remaining) {
 				return fmt.Errorf(
-					"draining worker %q leaves model %q %d requests/s for floors of %d; use --force to accept the shortfall",
+					"draining worker %q leaves model %q %v for floors of %v; use --force to accept the shortfall",
 					name,
 					model.Name,
 					remaining,

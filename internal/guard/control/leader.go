@@ -132,6 +132,7 @@ func (l *Leader) Step(
 	l.confirmCreatedShards(&change)
 	l.updateWorkers(&change)
 	l.updateGateways(&change)
+	addBoundaryPlans(current, &change)
 	l.updateOwnerships(&change)
 	l.updateReservations(&change, leaseLimits)
 	l.updateAllotments(&change)

@@ -146,6 +146,6 @@ func lowersMovingFloor(current *catalog.Catalog, plan *catalog.Plan) bool {
 	moving := current.Ownerships.FindMoving()
 	return moving != nil && slices.ContainsFunc(current.Plans.GetLatest().Contracts, func(before catalog.Contract) bool {
 		after := plan.FindContract(before.Tenant, before.Model)
-		return before.Tenant == moving.Tenant && (after == nil || after.FloorRPS < before.FloorRPS)
+		return before.Tenant == moving.Tenant && (after == nil || before.GetFloor().Exceeds(after.GetFloor()))
 	})
 }

@@ -34,8 +34,9 @@ var arithmeticFaults = map[string]struct {
 }{
 	"reserves 100M requests/s": {
 		plantReservations(func(catalog.Contract) uint32 { return 100e6 }), reservation.ErrOvercommit},
-	"ignores a shortfall": {plantReservations(reservation.GetFloor), reservation.ErrWrongShare},
-	"reserves nothing":    {plantReservations(func(catalog.Contract) uint32 { return 0 }), reservation.ErrWrongShare},
+	"ignores a shortfall": {
+		plantReservations(func(contract catalog.Contract) uint32 { return contract.FloorRPS }), reservation.ErrWrongShare},
+	"reserves nothing": {plantReservations(func(catalog.Contract) uint32 { return 0 }), reservation.ErrWrongShare},
 	"counts a dead worker": {func(_ *catalog.Catalog, change *catalog.Change) {
 		for index := range change.Models {
 			change.Models[index].LiveCapacityRPS += 100

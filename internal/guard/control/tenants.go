@@ -18,8 +18,6 @@ const (
 	planLead = 700 * time.Millisecond
 	// MaxContracts limits the contracts of a cluster.
 	MaxContracts = 5000
-	// MaxFloorRPS limits one contract's floor.
-	MaxFloorRPS = 100_000_000
 	// maxPlannedContracts limits the contracts over all retained plans.
 	maxPlannedContracts = 4 * MaxContracts
 )
@@ -31,17 +29,6 @@ type TenantSpec struct {
 	RequireIdempotencyKey bool
 	OpaqueIdempotencyKeys bool
 	Contracts             []ContractSpec
-}
-
-// ContractSpec is the desired state of one contract.
-type ContractSpec struct {
-	Model               string
-	FloorRPS            uint32
-	Deadline            time.Duration
-	Burst               uint32 // 0 means catalog.GetDefaultBurst(FloorRPS)
-	MaxRequestBytes     uint32 // 0 means catalog.DefaultMaxRequestBytes
-	MaxRequestTokens    uint32
-	FloorBytesPerSecond uint32
 }
 
 // ApplyTenants creates or updates the tenants and their contracts. With prune it
@@ -56,17 +43,19 @@ func ApplyTenants(specs []TenantSpec, prune bool) Command {
 			return err
 		}
 		contracts, err := buildContracts(current, change, specs, ids, prune)
-		if err != nil || slices.Equal(contracts, latest.Contracts) {
-			return err
-		}
-		if err := checkCapacity(current.Apply(change), latest.Contracts, contracts); err != nil {
+		if err != nil {
 			return err
 		}
 		from := max(change.Time.Add(planLead).Window()+1, latest.From)
-		change.PlansVersion, change.Plans = current.PlansVersion+1, appendPlan(
-			current.Plans,
-			catalog.Plan{From: from, Contracts: contracts},
-		)
+		plan, future := buildPlan(latest, contracts, from)
+		if slices.Equal(plan.Contracts, latest.Contracts) && slices.Equal(future, current.FutureContracts) {
+			return nil
+		}
+		if err := checkCapacity(current.Apply(change), current.ListContracts(), contracts, from); err != nil {
+			return err
+		}
+		change.PlansVersion, change.Plans = current.PlansVersion+1, appendPlan(current.Plans, plan)
+		change.ReplacesFutureContracts, change.FutureContracts = true, future
 		plannedCount := 0
 		for _, plan := range change.Plans[max(change.Plans.FindIndex(reservation.GetOldestWindow(change.Time)), 0):] {
 			plannedCount += len(plan.Contracts)
@@ -153,8 +142,8 @@ const minBalancedFloorRPS = 100_000
 // lowest sum of floors for one with a contract, the lowest load otherwise.
 func placeTenants(current *catalog.Catalog, specs []TenantSpec) []protocol.ShardID {
 	floorSums, tenantLoads := make([]uint64, len(current.Shards)), estimateLoads(current)
-	for _, contract := range current.Plans.GetLatest().Contracts {
-		floorSums[current.GetTenant(contract.Tenant).Shard] += uint64(contract.FloorRPS)
+	for _, contract := range current.ListContracts() {
+		floorSums[current.GetTenant(contract.Tenant).Shard] += current.GetModel(contract.Model).EstimateRPS(contract.GetFloor())
 	}
 	var order []int
 	floors := make([]uint64, len(specs))
@@ -163,7 +152,8 @@ func placeTenants(current *catalog.Catalog, specs []TenantSpec) []protocol.Shard
 			order = append(order, index)
 		}
 		for _, contract := range spec.Contracts {
-			floors[index] += uint64(contract.FloorRPS)
+			floor := catalog.Rates{Requests: uint64(contract.FloorRPS), Tokens: uint64(contract.FloorTokens)}
+			floors[index] += current.FindModel(contract.Model).EstimateRPS(floor)
 		}
 	}
 	// A new contract has no slots allotted yet, so its part of all floors stands for its load.
@@ -217,99 +207,4 @@ func estimateLoads(current *catalog.Catalog) []uint64 {
 		loads[shard] += tenantCount * weight / max(weightSum, 1)
 	}
 	return loads
-}
-
-// buildContracts returns the next plan's contracts, each with its previous reservation.
-func buildContracts(current *catalog.Catalog, change *catalog.Change, specs []TenantSpec, ids []protocol.TenantID,
-	prune bool) ([]catalog.Contract, error) {
-	latest := current.Plans.GetLatest()
-	var contracts []catalog.Contract
-	for index, tenant := range specs {
-		for position, spec := range tenant.Contracts {
-			contract := catalog.Contract{
-				Tenant:   ids[index],
-				Model:    ensureModel(current, change, spec.Model),
-				FloorRPS: spec.FloorRPS,
-				Deadline: spec.Deadline,
-				Burst:    cmp.Or(spec.Burst, catalog.GetDefaultBurst(spec.FloorRPS)),
-				MaxRequestBytes: cmp.Or(
-					spec.MaxRequestBytes,
-					catalog.DefaultMaxRequestBytes,
-				),
-				MaxRequestTokens:    spec.MaxRequestTokens,
-				FloorBytesPerSecond: spec.FloorBytesPerSecond,
-			}
-			if spec.Model == "" || len(spec.Model) > protocol.MaxNameBytes ||
-				slices.ContainsFunc(
-					tenant.Contracts[:position],
-					func(other ContractSpec) bool { return other.Model == spec.Model },
-				) {
-				return nil, fmt.Errorf(
-					"tenant %q: model %q is empty, longer than %d bytes or listed twice",
-					tenant.Name,
-					spec.Model,
-					protocol.MaxNameBytes,
-				)
-			}
-			if spec.FloorRPS == 0 || spec.FloorRPS > MaxFloorRPS || spec.Deadline <= 0 || contract.Burst > spec.FloorRPS {
-				return nil, fmt.Errorf(
-					"tenant %q, model %q: floor_rps must be from 1 to %d, deadline_ms positive and burst at most floor_rps",
-					tenant.Name,
-					spec.Model,
-					MaxFloorRPS,
-				)
-			}
-			if previous := latest.FindContract(contract.Tenant, contract.Model); previous != nil {
-				contract.ReservedRPS = previous.ReservedRPS
-			}
-			contracts = append(contracts, contract)
-		}
-	}
-	if !prune {
-		contracts = append(contracts, latest.Contracts...)
-	}
-	// The sort is stable, so a contract from specs precedes and replaces its previous version.
-	slices.SortStableFunc(contracts, catalog.CompareContracts)
-	contracts = slices.CompactFunc(
-		contracts,
-		func(a, b catalog.Contract) bool { return catalog.CompareContracts(a, b) == 0 },
-	)
-	if len(contracts) > MaxContracts {
-		return nil, fmt.Errorf("%d contracts exceed the limit of %d", len(contracts), MaxContracts)
-	}
-	return contracts, nil
-}
-
-// checkCapacity refuses to raise a model's sum of floors beyond its live capacity.
-func checkCapacity(current *catalog.Catalog, before, after []catalog.Contract) error {
-	sumsBefore, sumsAfter := SumFloors(before), SumFloors(after)
-	for _, model := range current.Models {
-		if sum := sumsAfter[model.ID]; sum > sumsBefore[model.ID] && sum > model.LiveCapacityRPS {
-			err := fmt.Errorf("floors of model %q would sum to %d requests/s, above its live capacity of %d from %d workers",
-				model.Name, sum, model.LiveCapacityRPS, model.LiveWorkers)
-			if model.LiveWorkers == 0 {
-				return fmt.Errorf("%w; the models with live workers are %q", err, listServedModels(current))
-			}
-			return err
-		}
-	}
-	return nil
-}
-
-func listServedModels(current *catalog.Catalog) (names []string) {
-	for _, model := range current.Models {
-		if model.LiveWorkers > 0 {
-			names = append(names, model.Name)
-		}
-	}
-	return names
-}
-
-// SumFloors returns the sum of floors of each model.
-func SumFloors(contracts []catalog.Contract) map[protocol.ModelID]uint64 {
-	sums := map[protocol.ModelID]uint64{}
-	for _, contract := range contracts {
-		sums[contract.Model] += uint64(contract.FloorRPS)
-	}
-	return sums
 }

@@ -32,7 +32,12 @@ var ErrDeferred = errors.New("the change waits for other shards")
 // schedulePlan delays the plan that a command added to change until no shard can use capacity that it
 // needs. If the plan then begins too late to be committed now, it returns ErrDeferred and the lease limits to log.
 func schedulePlan(current *catalog.Catalog, change *catalog.Change) (limits []catalog.PendingDecrease, err error) {
-	if change.PlansVersion == 0 || len(current.Shards) == 1 || catalog.IsSameList(change.Plans, current.Plans) {
+	switch {
+	case change.PlansVersion == 0 || catalog.IsSameList(change.Plans, current.Plans):
+		return nil, nil
+	case current.Plans.GetLatest().From.Start().Sub(change.Time) > maxPlanDelay: // A contract starts or ends then.
+		return nil, ErrDeferred
+	case len(current.Shards) == 1:
 		return nil, nil
 	}
 	if isIncreasePending(current) { // This change's decreases would apply to all plans, and delay that increase.
@@ -47,7 +52,7 @@ func schedulePlan(current *catalog.Catalog, change *catalog.Change) (limits []ca
 	isRaised := map[protocol.ModelID]bool{}
 	for _, contract := range plan.Contracts {
 		before := previous.FindContract(contract.Tenant, contract.Model)
-		if before == nil || before.ReservedRPS < contract.FloorRPS { // In a shortfall, any decrease raises the others.
+		if before == nil || contract.GetFloor().Exceeds(before.GetReservation()) { // In a shortfall, any decrease raises the others.
 			isRaised[contract.Model] = true
 		}
 	}
@@ -57,12 +62,12 @@ func schedulePlan(current *catalog.Catalog, change *catalog.Change) (limits []ca
 			usedUntil = max(usedUntil, decrease.Until)
 		}
 	}
-	before := reservation.SumByPartition(next, previous.Contracts, reservation.GetFloor)
-	after := reservation.SumByPartition(next, plan.Contracts, reservation.GetFloor)
+	before := reservation.SumByPartition(next, previous.Contracts, (*catalog.Contract).GetFloor)
+	after := reservation.SumByPartition(next, plan.Contracts, (*catalog.Contract).GetFloor)
 	for _, model := range next.Models {
 		for _, shard := range next.Shards {
 			partition := reservation.Partition{Model: model.ID, Shard: shard.ID}
-			if isRaised[model.ID] && after[partition] < before[partition] {
+			if isRaised[model.ID] && before[partition].Exceeds(after[partition]) {
 				limits = append(limits, catalog.PendingDecrease{Shard: shard.ID, Model: model.ID})
 				usedUntil = max(usedUntil, current.GetLeaseEnd(shard.ID))
 			}
@@ -82,10 +87,10 @@ func schedulePlan(current *catalog.Catalog, change *catalog.Change) (limits []ca
 // isIncreasePending reports whether the latest plan has a floor that capacity covers, but that waits for a decrease.
 func isIncreasePending(current *catalog.Catalog) bool {
 	contracts := current.Plans.GetLatest().Contracts
-	floorSums := SumFloors(contracts)
+	floorSums := catalog.SumFloors(contracts)
 	return slices.ContainsFunc(contracts, func(contract catalog.Contract) bool {
-		return contract.ReservedRPS < contract.FloorRPS &&
-			floorSums[contract.Model] <= current.GetModel(contract.Model).LiveCapacityRPS
+		return contract.GetReservedRate() < contract.GetFloorRate() &&
+			floorSums[contract.Model].Fits(current.GetModel(contract.Model).GetCapacity())
 	})
 }
 

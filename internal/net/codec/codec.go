@@ -157,6 +157,20 @@ func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Coder, value *T) {
 	}
 }
 
+// FlaggedUint codes value with flag as bit 32, so a format can gain optional fields: what Uint wrote has no flag.
+func FlaggedUint[T ~uint32](c *Coder, value *T, flag *bool) {
+	combined := uint64(*value)
+	if *flag {
+		combined |= 1 << 32
+	}
+	if Uint(c, &combined); c.decoding {
+		*value, *flag = T(combined), combined>>32 == 1
+		if combined>>32 > 1 {
+			c.Fail()
+		}
+	}
+}
+
 // Delta codes value as a zigzag varint of its difference from base.
 func Delta[T ~int64 | ~uint64](c *Coder, value *T, base T) {
 	if !c.decoding {

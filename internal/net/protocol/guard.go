@@ -213,6 +213,7 @@ func (h *Heartbeat) Code(c *codec.Coder) {
 	codec.Flags(c, &h.Register, &h.UpdatesCancelDelay)
 	if h.Register {
 		h.Registration.Code(c)
+		codec.Uint(c, &h.Registration.CapacityTokens)
 		codec.Duration(c, &h.Registration.ResultRetention)
 	} else if h.UpdatesCancelDelay {
 		codec.Duration(c, &h.Registration.CancelDelay)
@@ -234,6 +235,8 @@ const (
 type Registration struct {
 	Name, Model, Address string
 	Slots, CapacityRPS   uint32
+	// CapacityTokens is the same capacity in weighted tokens a second, or 0 if it backs no token floor.
+	CapacityTokens uint32
 	// CancelDelay is how long a cancelled job keeps its slot; negative if jobs cannot be cancelled.
 	CancelDelay time.Duration
 	// PrefillTokenTime, unless 0, says that the worker reads a cancelled prompt to its end, which delays all

@@ -52,6 +52,9 @@ type Change struct {
 	// Plans replaces all plans if PlansVersion is not 0.
 	PlansVersion uint64
 	Plans        Plans
+	// FutureContracts replaces the whole list if ReplacesFutureContracts is set.
+	FutureContracts         []Contract
+	ReplacesFutureContracts bool
 	// PendingDecreases replaces the whole list.
 	PendingDecreases []PendingDecrease
 	// Silences, in ascending order, change workers that are not in Workers.
@@ -178,9 +181,12 @@ func (h *Change) Code(c *codec.Coder) {
 	}
 	if version >= formatVersion {
 		h.Clocks.Code(c)
+		codec.Flags(c, &h.ReplacesFutureContracts)
+		codec.Slice(c, &h.FutureContracts)
 		codec.Slice(c, &h.ListedModels)
 	} else if c.IsDecoding() {
 		h.Clocks = Clocks{}
+		h.FutureContracts, h.ReplacesFutureContracts = nil, false
 		h.ListedModels = nil
 	}
 }
@@ -216,6 +222,8 @@ type Catalog struct {
 	ResultStores     []ResultStore
 	Gateways         Gateways
 	ListedModels     []ListedModel
+	// FutureContracts start after the first window of the latest plan. They are in CompareContracts order.
+	FutureContracts []Contract
 	// GatewayRegistryStart is the time from which gateways register. Those of releases up to 0.3.1 did not.
 	GatewayRegistryStart protocol.Time
 	// ChecksReservations never returns to false.
@@ -293,6 +301,9 @@ func (c *Catalog) ApplyReusingWorkers(change *Change) *Catalog {
 	if change.Restore.Epoch != 0 {
 		next.Restore = change.Restore
 	}
+	if change.ReplacesFutureContracts {
+		next.FutureContracts = change.FutureContracts
+	}
 	if change.PlansVersion != 0 {
 		next.PlansVersion, next.Plans = change.PlansVersion, change.Plans
 	}
@@ -355,6 +366,9 @@ func (c *Catalog) Snapshot() *Change {
 		Clocks:             c.Clocks,
 		ResultStores:       c.ResultStores,
 		ListedModels:       c.ListedModels,
+
+		FutureContracts:         c.FutureContracts,
+		ReplacesFutureContracts: len(c.FutureContracts) > 0,
 
 		Gateways:             c.Gateways,
 		GatewayRegistryStart: c.GatewayRegistryStart,

@@ -104,6 +104,8 @@ type Model struct {
 	LiveWorkers, LiveSlots, LiveCapacityRPS uint64
 	// FloorSumRPS and ReservedRPS sum the contracts of the current plan.
 	FloorSumRPS, ReservedRPS uint64
+	// LiveCapacityTokens, FloorSumTokens and ReservedTokens are those sums in weighted tokens a second.
+	LiveCapacityTokens, FloorSumTokens, ReservedTokens uint64
 }
 
 // IsPlaceholder reports whether the model only reserves the ID of one that a restore has lost.
@@ -111,14 +113,14 @@ func (m *Model) IsPlaceholder() bool {
 	return m.LiveWorkers == 0 && strings.TrimRight(m.Name, "#") == "#"+strconv.Itoa(int(m.ID))
 }
 
-// GetShortfallRPS returns how far live capacity is below the sum of floors.
-func (m *Model) GetShortfallRPS() uint64 {
-	return m.FloorSumRPS - min(m.FloorSumRPS, m.LiveCapacityRPS)
-}
-
 // Code implements codec.Codable.
 func (m *Model) Code(c *codec.Coder) {
-	codec.Uint(c, &m.ID)
+	hasTokens := m.LiveCapacityTokens|m.FloorSumTokens != 0
+	if codec.FlaggedUint(c, &m.ID, &hasTokens); hasTokens {
+		codec.Uint(c, &m.LiveCapacityTokens)
+		codec.Uint(c, &m.FloorSumTokens)
+		codec.Uint(c, &m.ReservedTokens)
+	}
 	codec.String(c, &m.Name)
 	codec.Uint(c, &m.LiveWorkers)
 	codec.Uint(c, &m.LiveSlots)
@@ -232,7 +234,10 @@ func (w *Worker) Code(c *codec.Coder) {
 	codec.Uint(c, &w.ID)
 	codec.Fixed64(c, &w.Incarnation)
 	w.Registration.Code(c)
-	codec.Uint(c, &w.ModelID)
+	hasTokens := w.CapacityTokens != 0
+	if codec.FlaggedUint(c, &w.ModelID, &hasTokens); hasTokens {
+		codec.Uint(c, &w.CapacityTokens)
+	}
 	codec.Uint(c, &w.Health)
 	codec.Uint(c, &w.Liveness)
 	hasVersion4Predecessors := false

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"math"
+	"slices"
 	"sort"
 	"time"
 
@@ -19,8 +20,9 @@ const (
 
 // Contract is a tenant's floor for one model, and the part of it that live capacity backs.
 type Contract struct {
-	Tenant   protocol.TenantID
-	Model    protocol.ModelID
+	Tenant protocol.TenantID
+	Model  protocol.ModelID
+	// FloorRPS, Burst and ReservedRPS are 0 for a token floor.
 	FloorRPS uint32
 	// FloorBytesPerSecond is the sum of a window's bodies for which gateways reserve memory.
 	// 0 selects the default of allowance.GetByteRate.
@@ -30,6 +32,28 @@ type Contract struct {
 	MaxRequestBytes     uint32
 	MaxRequestTokens    uint32 // 0 is no limit
 	ReservedRPS         uint32
+
+	// FloorTokens and ReservedTokens are weighted tokens a second, and BurstTokens limits the balance.
+	// They and Weights, a copy of the pool's, are 0 for a request floor.
+	FloorTokens, ReservedTokens, BurstTokens uint32
+	Weights                                  TokenWeights
+	// MaxConcurrency limits the open assured tickets. Only a request floor may have 0, which is no limit.
+	MaxConcurrency uint32
+	// MinOutputTokensPerSecond is the rate of an assured stream (P10), or 0.
+	MinOutputTokensPerSecond uint32
+	// RejectsOverflow refuses the requests that would be best-effort, unless they give up the floor themselves.
+	RejectsOverflow bool
+	// StartsAt is the first window, and EndsAt the one after the last. 0 is no bound.
+	// A Plan has only the contracts that are in force, so its readers need not compare them.
+	StartsAt, EndsAt protocol.Window
+}
+
+// IsTokenFloor reports whether the floor is in weighted tokens.
+func (t *Contract) IsTokenFloor() bool { return t.FloorTokens != 0 }
+
+// IsInForce reports whether window is between the contract's start and end.
+func (t *Contract) IsInForce(window protocol.Window) bool {
+	return t.StartsAt <= window && (t.EndsAt == 0 || window < t.EndsAt)
 }
 
 // GetDefaultBurst returns the larger of floor/10 and 3*sqrt(floor), at most the floor.
@@ -53,7 +77,19 @@ func (t *Contract) Code(c *codec.Coder) {
 	codec.Uint(c, &t.Burst)
 	t.codeByteLimits(c)
 	codec.Uint(c, &t.MaxRequestTokens)
-	codec.Uint(c, &t.ReservedRPS)
+	hasExtension := t.FloorTokens|t.MaxConcurrency|t.MinOutputTokensPerSecond != 0 || t.StartsAt|t.EndsAt != 0 ||
+		t.RejectsOverflow
+	if codec.FlaggedUint(c, &t.ReservedRPS, &hasExtension); hasExtension {
+		codec.Uint(c, &t.FloorTokens)
+		codec.Uint(c, &t.ReservedTokens)
+		codec.Uint(c, &t.BurstTokens)
+		t.Weights.Code(c)
+		codec.Uint(c, &t.MaxConcurrency)
+		codec.Uint(c, &t.MinOutputTokensPerSecond)
+		codec.Flags(c, &t.RejectsOverflow)
+		codec.Int(c, &t.StartsAt)
+		codec.Int(c, &t.EndsAt)
+	}
 }
 
 // codeByteLimits codes both limits as one integer, so an earlier format's MaxRequestBytes decodes with a rate of 0.
@@ -129,7 +165,7 @@ func (p Plans) GetLatest() *Plan { return p.FindPlan(math.MaxInt64) }
 type PendingDecrease struct {
 	Shard        protocol.ShardID
 	Model        protocol.ModelID
-	ReservedRPS  uint64 // the shard's sum before the decrease
+	Reserved     Rates  // the shard's sum before the decrease
 	PlansVersion uint64 // that made the decrease
 	Until        protocol.Time
 }
@@ -137,8 +173,11 @@ type PendingDecrease struct {
 // Code implements codec.Codable.
 func (d *PendingDecrease) Code(c *codec.Coder) {
 	codec.Uint(c, &d.Shard)
-	codec.Uint(c, &d.Model)
-	codec.Uint(c, &d.ReservedRPS)
+	hasTokens := d.Reserved.Tokens != 0
+	if codec.FlaggedUint(c, &d.Model, &hasTokens); hasTokens {
+		codec.Uint(c, &d.Reserved.Tokens)
+	}
+	codec.Uint(c, &d.Reserved.Requests)
 	codec.Uint(c, &d.PlansVersion)
 	codec.Int(c, &d.Until)
 }
@@ -156,4 +195,11 @@ func (c *Catalog) GetLeaseEnd(shard protocol.ShardID) protocol.Time {
 		}
 	}
 	return end
+}
+
+// ListContracts returns the contracts of the latest plan and those that start later, in CompareContracts order.
+func (c *Catalog) ListContracts() []Contract {
+	contracts := slices.Concat(c.Plans.GetLatest().Contracts, c.FutureContracts)
+	slices.SortFunc(contracts, CompareContracts)
+	return contracts
 }

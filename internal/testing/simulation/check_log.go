@@ -211,7 +211,7 @@ func (h *history) checkCatalog(previous, current *catalog.Catalog) {
 	}
 	isHeld := slices.ContainsFunc(
 		current.PendingDecreases,
-		func(decrease catalog.PendingDecrease) bool { return decrease.ReservedRPS > 0 },
+		func(decrease catalog.PendingDecrease) bool { return decrease.Reserved != catalog.Rates{} },
 	)
 	if latest := current.Plans.GetLatest(); latest.From != previous.Plans.GetLatest().From &&
 		latest.From.Start().Sub(current.Time) > 2*time.Second {

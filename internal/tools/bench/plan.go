@@ -88,17 +88,25 @@ func makeTenantsFile(s *scenario.Scenario) config.TenantsFile {
 	}
 	for _, tenant := range s.ListTenants() {
 		entry := config.Tenant{Name: tenant.Name}
-		if tenant.FloorRPS > 0 {
+		if tenant.HasContract() {
 			entry.Contracts = []config.Contract{
 				{
 					Model:      cmp.Or(tenant.Model, s.Model),
 					FloorRPS:   uint32(tenant.FloorRPS),
 					DeadlineMS: uint32(tenant.DeadlineMs),
 					Burst:      uint32(tenant.Burst),
+
+					FloorTokens: uint32(tenant.FloorTokens), MaxConcurrency: uint32(tenant.MaxConcurrency),
+					MinOutputRate: uint32(tenant.MinOutputTokensPerSecond), Overflow: tenant.Group.Overflow,
 				},
 			}
 		}
 		file.Tenants = append(file.Tenants, entry)
+		model := config.Model{Name: cmp.Or(tenant.Model, s.Model), TokenWeights: s.TokenWeights}
+		isListed := slices.ContainsFunc(file.Models, func(other config.Model) bool { return other.Name == model.Name })
+		if s.TokenWeights != nil && !isListed {
+			file.Models = append(file.Models, model)
+		}
 	}
 	return file
 }

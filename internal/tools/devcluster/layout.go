@@ -136,6 +136,9 @@ func (l layout) configureWorker(node *clusterfile.Node, index int) []string {
 	settings := l.state.Settings
 	arguments := []string{"--guards", l.joinAddresses(pki.RoleGuard), "--model", settings.Model,
 		"--slots", strconv.Itoa(settings.Slots), "--capacity-rps", strconv.Itoa(settings.getCapacityRPS())}
+	if capacity := settings.getCapacityTokens(); capacity > 0 {
+		arguments = append(arguments, "--capacity-tokens-per-second", strconv.Itoa(capacity))
+	}
 	if settings.Backend != "" {
 		arguments = append(arguments, "--backend", settings.Backend)
 		if settings.AllowSharedCache {

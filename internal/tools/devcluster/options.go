@@ -56,6 +56,8 @@ type Options struct {
 	// Slots and CapacityRPS are each worker's declared concurrency and throughput. The default
 	// CapacityRPS is half of Slots divided by the service time.
 	Slots, CapacityRPS int
+	// CapacityTokens is the same in weighted tokens. A simulator's default is CapacityRPS typical requests.
+	CapacityTokens int
 	// ServiceTimeMS is the simulator's median service time.
 	ServiceTimeMS float64
 	// Batching is the workers' --batching profile, which replaces ServiceTimeMS. A resume keeps it unless that is set.
@@ -92,6 +94,7 @@ type settings struct {
 	Model             string  `json:"model"`
 	Slots             int     `json:"slots"`
 	CapacityRPS       int     `json:"capacity_rps,omitempty"`
+	CapacityTokens    int     `json:"capacity_tokens_per_second,omitempty"`
 	ServiceTimeMS     float64 `json:"service_time_ms"`
 	Batching          string  `json:"batching,omitempty"`
 	Backend           string  `json:"backend,omitempty"`
@@ -123,6 +126,7 @@ func mergeSettings(options Options, saved settings) (settings, error) {
 		Model:             cmp.Or(options.Model, saved.Model, DefaultModel),
 		Slots:             cmp.Or(options.Slots, saved.Slots, defaultSlots),
 		CapacityRPS:       cmp.Or(options.CapacityRPS, saved.CapacityRPS),
+		CapacityTokens:    cmp.Or(options.CapacityTokens, saved.CapacityTokens),
 		ServiceTimeMS:     cmp.Or(options.ServiceTimeMS, saved.ServiceTimeMS, DefaultServiceTimeMS),
 		Backend:           cmp.Or(options.Backend, saved.Backend),
 		AllowSharedCache:  options.AllowSharedCache || options.Backend == "" && saved.AllowSharedCache,
@@ -140,6 +144,7 @@ func mergeSettings(options Options, saved settings) (settings, error) {
 		{"slots", float64(merged.Slots), maxSlots},
 		{"service-time-ms", merged.ServiceTimeMS, 3_600_000},
 		{"capacity-rps", float64(merged.getCapacityRPS()), 1e9},
+		{"capacity-tokens-per-second", float64(cmp.Or(merged.CapacityTokens, 1)), 1e9},
 	} {
 		if inRange := limit.value > 0 && limit.value <= limit.maximum; !inRange {
 			return settings{}, fmt.Errorf(
@@ -198,3 +203,11 @@ func (s settings) countProcesses() int {
 }
 
 func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
+
+// getCapacityTokens returns 0 for a Backend without that setting, whose rate is unknown.
+func (s settings) getCapacityTokens() int {
+	if s.CapacityTokens != 0 || s.Backend != "" {
+		return s.CapacityTokens
+	}
+	return min(s.getCapacityRPS()*(batchingPromptTokens+batchingOutputTokens), 1e9)
+}

@@ -33,29 +33,23 @@ func Apply(published *catalog.Catalog, change *catalog.Change) (next *catalog.Ca
 	return published.Apply(change), violation
 }
 
-// modelRates has a rate in requests/s for each model.
-type modelRates map[protocol.ModelID]uint64
-
-func sumLiveCapacity(current *catalog.Catalog) modelRates {
-	capacity := modelRates{}
+func sumLiveCapacity(current *catalog.Catalog) catalog.ModelRates {
+	capacity := catalog.ModelRates{}
 	for index := range current.Workers {
 		if worker := &current.Workers[index]; worker.CountsAsCapacity() {
-			capacity[worker.ModelID] += uint64(worker.CapacityRPS)
+			capacity.Add(worker.ModelID, worker.GetCapacity())
 		}
 	}
 	return capacity
 }
 
 // getMinimums returns each contract's pro rata share of capacity, rounded down and at most its floor.
-func getMinimums(contracts []catalog.Contract, capacity modelRates) []uint32 {
-	floors := modelRates{}
-	for _, contract := range contracts {
-		floors[contract.Model] += uint64(contract.FloorRPS)
-	}
-	minimums := make([]uint32, len(contracts))
-	for index, contract := range contracts {
-		floorSum := max(floors[contract.Model], 1)
-		minimums[index] = uint32(uint64(contract.FloorRPS) * min(capacity[contract.Model], floorSum) / floorSum)
+func getMinimums(contracts []catalog.Contract, capacity catalog.ModelRates) []uint32 {
+	floors, minimums := catalog.SumFloors(contracts), make([]uint32, len(contracts))
+	for index := range contracts {
+		contract := &contracts[index]
+		backed := floors[contract.Model].ScaleToFit(capacity[contract.Model]).Get(contract)
+		minimums[index] = uint32(uint64(contract.GetFloorRate()) * backed / max(floors[contract.Model].Get(contract), 1))
 	}
 	return minimums
 }
@@ -63,8 +57,8 @@ func getMinimums(contracts []catalog.Contract, capacity modelRates) []uint32 {
 func check(published, next *catalog.Catalog) error {
 	capacity := sumLiveCapacity(next)
 	for _, model := range next.Models {
-		if model.LiveCapacityRPS != capacity[model.ID] {
-			return fmt.Errorf("%w: %+v, with %d requests/s live", ErrWrongCapacity, model, capacity[model.ID])
+		if model.GetCapacity() != capacity[model.ID] {
+			return fmt.Errorf("%w: %+v, with %v live", ErrWrongCapacity, model, capacity[model.ID])
 		}
 	}
 	for _, plan := range getUsablePlans(next) {
@@ -77,12 +71,11 @@ func check(published, next *catalog.Catalog) error {
 }
 
 // checkShares checks that each contract has its share of capacity, unless its increase waits for a pending decrease.
-func checkShares(published, next *catalog.Catalog, plan *catalog.Plan, capacity modelRates) error {
-	reserved, minimums := modelRates{}, getMinimums(plan.Contracts, capacity)
+func checkShares(published, next *catalog.Catalog, plan *catalog.Plan, capacity catalog.ModelRates) error {
+	reserved, minimums := catalog.ModelRates{}, getMinimums(plan.Contracts, capacity)
 	for index, contract := range plan.Contracts {
-		reserved[contract.Model] += uint64(contract.ReservedRPS)
-		if reserved[contract.Model] > capacity[contract.Model] {
-			return fmt.Errorf("%w: model %d has %d requests/s", ErrOvercommit, contract.Model, capacity[contract.Model])
+		if !reserved.Add(contract.Model, contract.GetReservation()).Fits(capacity[contract.Model]) {
+			return fmt.Errorf("%w: model %d has %v", ErrOvercommit, contract.Model, capacity[contract.Model])
 		}
 		isPending := func(decrease catalog.PendingDecrease) bool {
 			return decrease.Model == contract.Model && !decrease.IsLeaseLimit()
@@ -91,7 +84,8 @@ func checkShares(published, next *catalog.Catalog, plan *catalog.Plan, capacity 
 		if slices.ContainsFunc(next.PendingDecreases, isPending) {
 			lowest = min(lowest, findReservation(published.Plans.FindPlan(plan.From), &contract))
 		}
-		if contract.ReservedRPS < lowest || contract.ReservedRPS > min(minimums[index]+1, contract.FloorRPS) {
+		if rate := contract.GetReservedRate(); rate < lowest || rate > minimums[index]+1 ||
+			contract.GetReservation().Exceeds(contract.GetFloor()) {
 			return fmt.Errorf("%w: %+v, whose share is %d", ErrWrongShare, contract, minimums[index])
 		}
 	}
@@ -99,32 +93,32 @@ func checkShares(published, next *catalog.Catalog, plan *catalog.Plan, capacity 
 }
 
 // checkTransfers checks that no shard gets capacity that another one may still count against.
-func checkTransfers(published, next *catalog.Catalog, plan *catalog.Plan, capacity modelRates) error {
-	before := SumByPartition(next, published.Plans.FindPlan(plan.From).Contracts, getReservation)
-	after := SumByPartition(next, plan.Contracts, getReservation)
-	usable, isRaised := modelRates{}, map[protocol.ModelID]bool{}
+func checkTransfers(published, next *catalog.Catalog, plan *catalog.Plan, capacity catalog.ModelRates) error {
+	before := sumReservations(next, published.Plans.FindPlan(plan.From).Contracts)
+	after := sumReservations(next, plan.Contracts)
+	usable, isRaised := catalog.ModelRates{}, map[protocol.ModelID]bool{}
 	shards := append(slices.Clip(next.Shards), catalog.Shard{ID: catalog.MovingShard})
 	for _, model := range next.Models {
 		for _, shard := range shards {
 			partition := Partition{model.ID, shard.ID}
-			mayUse, isPending := max(before[partition], after[partition]), false
+			mayUse, isPending := before[partition].Max(after[partition]), false
 			for _, decrease := range next.PendingDecreases {
 				switch {
 				case decrease.Model != model.ID || decrease.Shard != shard.ID:
 				case decrease.PlansVersion <= published.PlansVersion:
-					mayUse = max(mayUse, decrease.ReservedRPS)
-				case decrease.ReservedRPS >= before[partition] && decrease.Until >= published.GetLeaseEnd(shard.ID):
+					mayUse = mayUse.Max(decrease.Reserved)
+				case !before[partition].Exceeds(decrease.Reserved) && decrease.Until >= published.GetLeaseEnd(shard.ID):
 					isPending = true
 				}
 			}
-			if after[partition] < before[partition] && !isPending {
+			if before[partition].Exceeds(after[partition]) && !isPending {
 				return fmt.Errorf("%w: %+v", ErrEarlyRelease, partition)
 			}
-			usable[model.ID] += mayUse
-			isRaised[model.ID] = isRaised[model.ID] || after[partition] > before[partition]
+			usable.Add(model.ID, mayUse)
+			isRaised[model.ID] = isRaised[model.ID] || after[partition].Exceeds(before[partition])
 		}
-		if isRaised[model.ID] && len(next.Shards) > 1 && usable[model.ID] > capacity[model.ID] {
-			return fmt.Errorf("%w: shards may use %d requests/s of model %d", ErrOvercommit, usable[model.ID], model.ID)
+		if isRaised[model.ID] && len(next.Shards) > 1 && !usable[model.ID].Fits(capacity[model.ID]) {
+			return fmt.Errorf("%w: shards may use %v of model %d", ErrOvercommit, usable[model.ID], model.ID)
 		}
 	}
 	return nil
@@ -138,7 +132,7 @@ func correct(published, next *catalog.Catalog, change *catalog.Change) {
 		plan := &plans[index]
 		plan.Contracts = slices.Clone(plan.Contracts)
 		for index, minimum := range getMinimums(plan.Contracts, capacity) {
-			plan.Contracts[index].ReservedRPS = minimum
+			plan.Contracts[index].SetReservedRate(minimum)
 		}
 	}
 	change.PendingDecreases = slices.DeleteFunc(
@@ -157,22 +151,23 @@ func correct(published, next *catalog.Catalog, change *catalog.Change) {
 	}
 	setPlans(published, next, change, plans)
 	models := sumCapacity(next)
-	for index := range models {
-		models[index].LiveCapacityRPS = capacity[models[index].ID]
+	for index, model := range models {
+		models[index].LiveCapacityRPS, models[index].LiveCapacityTokens = capacity[model.ID].Requests, capacity[model.ID].Tokens
 	}
 	setModels(published, change, models, plans)
 }
 
 func revokeIncreases(published *catalog.Plan, contracts []catalog.Contract) {
 	for index := range contracts {
-		contracts[index].ReservedRPS = min(contracts[index].ReservedRPS, findReservation(published, &contracts[index]))
+		contract := &contracts[index]
+		contract.SetReservedRate(min(contract.GetReservedRate(), findReservation(published, contract)))
 	}
 }
 
-// findReservation returns what plan reserves for a contract's tenant and model.
+// findReservation returns what plan reserves for a contract's tenant and model, in its unit.
 func findReservation(plan *catalog.Plan, contract *catalog.Contract) uint32 {
 	if found := plan.FindContract(contract.Tenant, contract.Model); found != nil {
-		return found.ReservedRPS
+		return uint32(found.GetReservation().Get(contract))
 	}
 	return 0
 }

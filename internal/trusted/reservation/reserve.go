@@ -31,24 +31,24 @@ type Partition struct {
 func SumByPartition(
 	current *catalog.Catalog,
 	contracts []catalog.Contract,
-	getRate func(catalog.Contract) uint32,
-) map[Partition]uint64 {
-	sums := map[Partition]uint64{}
+	getRates func(*catalog.Contract) catalog.Rates,
+) map[Partition]catalog.Rates {
+	sums := map[Partition]catalog.Rates{}
 	moving := current.Ownerships.FindMoving()
 	for _, contract := range contracts {
 		shard := current.GetTenant(contract.Tenant).Shard
 		if moving != nil && moving.Tenant == contract.Tenant {
 			shard = catalog.MovingShard
 		}
-		sums[Partition{contract.Model, shard}] += uint64(getRate(contract))
+		partition := Partition{contract.Model, shard}
+		sums[partition] = sums[partition].Add(getRates(&contract))
 	}
 	return sums
 }
 
-// GetFloor returns a contract's floor.
-func GetFloor(contract catalog.Contract) uint32 { return contract.FloorRPS }
-
-func getReservation(contract catalog.Contract) uint32 { return contract.ReservedRPS }
+func sumReservations(current *catalog.Catalog, contracts []catalog.Contract) map[Partition]catalog.Rates {
+	return SumByPartition(current, contracts, (*catalog.Contract).GetReservation)
+}
 
 // Reserve completes change, the successor of published, with each model's capacity and each contract's
 // reservation, so a decrease is in the same change as the loss of capacity. change.PendingDecreases must have
@@ -81,6 +81,7 @@ func sumCapacity(current *catalog.Catalog) []catalog.Model {
 			model.LiveWorkers++
 			model.LiveSlots += uint64(worker.Slots)
 			model.LiveCapacityRPS += uint64(worker.CapacityRPS)
+			model.LiveCapacityTokens += uint64(worker.CapacityTokens)
 		}
 	}
 	return models
@@ -90,56 +91,52 @@ func sumCapacity(current *catalog.Catalog) []catalog.Model {
 // increases wait while they, with what shards may still be using, exceed its capacity.
 func reservePlan(published, next *catalog.Catalog, models []catalog.Model, plan *catalog.Plan) []catalog.Contract {
 	contracts := slices.Clone(plan.Contracts)
-	byModel := make([][]*catalog.Contract, len(models))
+	type group struct {
+		model        protocol.ModelID
+		isTokenFloor bool
+	}
+	groups, floorSums := map[group][]*catalog.Contract{}, catalog.SumFloors(contracts)
 	for index := range contracts {
-		model := next.FindModelIndex(contracts[index].Model)
-		byModel[model] = append(byModel[model], &contracts[index])
+		key := group{contracts[index].Model, contracts[index].IsTokenFloor()}
+		groups[key] = append(groups[key], &contracts[index])
 	}
-	for index, model := range models {
-		apportion(byModel[index], model.LiveCapacityRPS)
+	for key, members := range groups {
+		backed := floorSums[key.model].ScaleToFit(models[next.FindModelIndex(key.model)].GetCapacity())
+		apportion(members, floorSums[key.model].Get(members[0]), backed.Get(members[0]))
 	}
-	usable := SumByPartition(next, contracts, getReservation)
-	for partition, sum := range SumByPartition(next, published.Plans.FindPlan(plan.From).Contracts, getReservation) {
-		usable[partition] = max(usable[partition], sum)
+	usable := sumReservations(next, contracts)
+	for partition, sum := range sumReservations(next, published.Plans.FindPlan(plan.From).Contracts) {
+		usable[partition] = usable[partition].Max(sum)
 	}
 	for _, decrease := range next.PendingDecreases {
 		partition := Partition{decrease.Model, decrease.Shard}
-		usable[partition] = max(usable[partition], decrease.ReservedRPS)
+		usable[partition] = usable[partition].Max(decrease.Reserved)
 	}
-	totals := modelRates{}
+	totals := catalog.ModelRates{}
 	for partition, sum := range usable {
-		totals[partition.Model] += sum
+		totals.Add(partition.Model, sum)
 	}
 	for index := range contracts {
 		contract := &contracts[index]
-		if totals[contract.Model] > models[next.FindModelIndex(contract.Model)].LiveCapacityRPS {
-			contract.ReservedRPS = min(contract.ReservedRPS, plan.Contracts[index].ReservedRPS)
+		if !totals[contract.Model].Fits(models[next.FindModelIndex(contract.Model)].GetCapacity()) {
+			contract.SetReservedRate(min(contract.GetReservedRate(), plan.Contracts[index].GetReservedRate()))
 		}
 	}
 	return contracts
 }
 
-// apportion sets reservations to the floors or, in a shortfall, divides capacity
-// among them by the largest remainder method.
-func apportion(contracts []*catalog.Contract, capacityRPS uint64) {
-	var floorSum uint64
+// apportion divides backed, at most floorSum, among contracts of one unit by the largest remainder method.
+func apportion(contracts []*catalog.Contract, floorSum, backed uint64) {
+	unassigned := backed
 	for _, contract := range contracts {
-		contract.ReservedRPS = contract.FloorRPS
-		floorSum += uint64(contract.FloorRPS)
-	}
-	if floorSum <= capacityRPS {
-		return
-	}
-	unassigned := capacityRPS
-	for _, contract := range contracts {
-		contract.ReservedRPS = uint32(uint64(contract.FloorRPS) * capacityRPS / floorSum)
-		unassigned -= uint64(contract.ReservedRPS)
+		contract.SetReservedRate(uint32(uint64(contract.GetFloorRate()) * backed / floorSum))
+		unassigned -= uint64(contract.GetReservedRate())
 	}
 	slices.SortStableFunc(contracts, func(a, b *catalog.Contract) int {
-		return cmp.Compare(uint64(b.FloorRPS)*capacityRPS%floorSum, uint64(a.FloorRPS)*capacityRPS%floorSum)
+		return cmp.Compare(uint64(b.GetFloorRate())*backed%floorSum, uint64(a.GetFloorRate())*backed%floorSum)
 	})
 	for _, contract := range contracts[:unassigned] {
-		contract.ReservedRPS++
+		contract.SetReservedRate(contract.GetReservedRate() + 1)
 	}
 }
 
@@ -148,16 +145,17 @@ func setPlans(published, next *catalog.Catalog, change *catalog.Change, plans ca
 	change.PlansVersion, change.Plans = max(change.PlansVersion, published.PlansVersion+1), plans
 	var added []catalog.PendingDecrease
 	for _, plan := range plans {
-		after := SumByPartition(next, plan.Contracts, getReservation)
-		for partition, sum := range SumByPartition(next, published.Plans.FindPlan(plan.From).Contracts, getReservation) {
-			if after[partition] < sum {
-				added = append(added, catalog.PendingDecrease{Shard: partition.Shard, Model: partition.Model, ReservedRPS: sum,
+		after := sumReservations(next, plan.Contracts)
+		for partition, sum := range sumReservations(next, published.Plans.FindPlan(plan.From).Contracts) {
+			if sum.Exceeds(after[partition]) {
+				added = append(added, catalog.PendingDecrease{Shard: partition.Shard, Model: partition.Model, Reserved: sum,
 					PlansVersion: change.PlansVersion, Until: published.GetLeaseEnd(partition.Shard)})
 			}
 		}
 	}
 	slices.SortFunc(added, func(a, b catalog.PendingDecrease) int { // The order of a map is random.
-		return cmp.Or(cmp.Compare(a.Model, b.Model), cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.ReservedRPS, b.ReservedRPS))
+		return cmp.Or(cmp.Compare(a.Model, b.Model), cmp.Compare(a.Shard, b.Shard),
+			cmp.Compare(a.Reserved.Requests, b.Reserved.Requests), cmp.Compare(a.Reserved.Tokens, b.Reserved.Tokens))
 	})
 	change.PendingDecreases = slices.Concat(change.PendingDecreases, added)
 }
@@ -169,6 +167,8 @@ func setModels(published *catalog.Catalog, change *catalog.Change, models []cata
 		model := next.GetModel(contract.Model)
 		model.FloorSumRPS += uint64(contract.FloorRPS)
 		model.ReservedRPS += uint64(contract.ReservedRPS)
+		model.FloorSumTokens += uint64(contract.FloorTokens)
+		model.ReservedTokens += uint64(contract.ReservedTokens)
 	}
 	change.Models = slices.DeleteFunc(models, func(model catalog.Model) bool {
 		previous := published.GetModel(model.ID)

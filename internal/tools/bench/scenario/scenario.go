@@ -16,14 +16,16 @@ import (
 
 // Scenario is a validated scenario file with its defaults filled in.
 type Scenario struct {
-	Name    string         `yaml:"name"`
-	Seed    uint64         `yaml:"seed"`
-	Model   string         `yaml:"model"`
-	Cluster Cluster        `yaml:"cluster"`
-	Client  Client         `yaml:"client"`
-	Limits  history.Limits `yaml:"limits"`
-	Groups  []Group        `yaml:"tenants"`
-	Phases  []Phase        `yaml:"phases"`
+	Name  string `yaml:"name"`
+	Seed  uint64 `yaml:"seed"`
+	Model string `yaml:"model"`
+	// TokenWeights are those of every model.
+	TokenWeights *config.TokenWeights `yaml:"token_weights"`
+	Cluster      Cluster              `yaml:"cluster"`
+	Client       Client               `yaml:"client"`
+	Limits       history.Limits       `yaml:"limits"`
+	Groups       []Group              `yaml:"tenants"`
+	Phases       []Phase              `yaml:"phases"`
 }
 
 // Cluster is the cluster that bench starts when it is given none. Zero takes the default of `dev`.
@@ -36,6 +38,7 @@ type Cluster struct {
 	WorkersPerProcess int           `yaml:"workers_per_process"`
 	Slots             int           `yaml:"slots"`
 	CapacityRPS       int           `yaml:"capacity_rps"`
+	CapacityTokens    int           `yaml:"capacity_tokens_per_second"`
 	ServiceTimeMs     float64       `yaml:"service_time_ms"`
 	Batching          string        `yaml:"batching"`
 	QueueTimeout      time.Duration `yaml:"queue_timeout"`
@@ -85,7 +88,7 @@ type Client struct {
 	Drain time.Duration `yaml:"drain"`
 }
 
-// Group is a set of tenants with the same kind of traffic. FloorRPS and RateRPS are sums over the
+// Group is a set of tenants with the same kind of traffic. Its floor and RateRPS are sums over the
 // group, split by a Zipf law.
 type Group struct {
 	Name string `yaml:"name"`
@@ -97,6 +100,11 @@ type Group struct {
 	DeadlineMs int     `yaml:"deadline_ms"`
 	Burst      int     `yaml:"burst"`
 	RateRPS    float64 `yaml:"rate_rps"`
+	// FloorTokens replaces FloorRPS. Burst and MaxConcurrency are then sums over the group too.
+	FloorTokens              int    `yaml:"floor_tokens_per_second"`
+	MaxConcurrency           int    `yaml:"max_concurrency"`
+	MinOutputTokensPerSecond int    `yaml:"min_output_tokens_per_second"`
+	Overflow                 string `yaml:"overflow"`
 	// Gateways is how many gateways each tenant uses, or 0 for all. GatewayZipf skews the choice among them.
 	Gateways     int          `yaml:"gateways"`
 	GatewayZipf  float64      `yaml:"gateway_zipf"`
@@ -244,7 +252,7 @@ func (g *Group) fillDefaults() {
 	g.Arrivals.Process = cmp.Or(g.Arrivals.Process, ProcessPoisson)
 	g.PromptTokens.Median, g.PromptTokens.Max = cmp.Or(g.PromptTokens.Median, 64), cmp.Or(g.PromptTokens.Max, maxTokens)
 	g.OutputTokens.Median, g.OutputTokens.Max = cmp.Or(g.OutputTokens.Median, 16), cmp.Or(g.OutputTokens.Max, 4096)
-	if g.FloorRPS > 0 {
+	if g.FloorRPS > 0 || g.FloorTokens > 0 {
 		g.DeadlineMs = cmp.Or(g.DeadlineMs, 300)
 	}
 	if g.Trace != nil {

@@ -1,9 +1,12 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 
+	"github.com/floorguard/floorguard/internal/cli/config"
+	"github.com/floorguard/floorguard/internal/guard/control"
 	"github.com/floorguard/floorguard/internal/tools/checker/history"
 )
 
@@ -48,14 +51,27 @@ func (g *Group) listTenants() []Tenant {
 		if g.Count > 1 {
 			tenant.Name = fmt.Sprintf("%s-%d", g.Name, index+1)
 		}
-		if g.FloorRPS > 0 {
+		if groupFloor := g.FloorRPS + g.FloorTokens; groupFloor > 0 {
 			cumulativeWeight += weight
-			tenant.FloorRPS = int(math.Round(cumulativeWeight*float64(g.FloorRPS-g.Count))) + index + 1 - assignedFloor
-			assignedFloor += tenant.FloorRPS
-			tenant.DeadlineMs, tenant.Burst = g.DeadlineMs, min(g.Burst, tenant.FloorRPS)
-			tenant.RateRPS = g.RateRPS * float64(tenant.FloorRPS) / float64(g.FloorRPS)
+			floor := int(math.Round(cumulativeWeight*float64(groupFloor-g.Count))) + index + 1 - assignedFloor
+			assignedFloor += floor
+			g.setContract(&tenant.Tenant, floor)
+			tenant.RateRPS = g.RateRPS * float64(floor) / float64(groupFloor)
 		}
 		tenants[index] = tenant
 	}
 	return tenants
+}
+
+// setContract gives tenant floor, in the group's unit, and the group's other terms.
+func (g *Group) setContract(tenant *history.Tenant, floor int) {
+	tenant.DeadlineMs, tenant.MinOutputTokensPerSecond = g.DeadlineMs, g.MinOutputTokensPerSecond
+	tenant.RejectsOverflow = g.Overflow == config.OverflowReject
+	if g.FloorTokens == 0 {
+		tenant.FloorRPS, tenant.Burst, tenant.MaxConcurrency = floor, min(g.Burst, floor), g.MaxConcurrency
+		return
+	}
+	getShare := func(sum int) int { return (sum*floor + g.FloorTokens - 1) / g.FloorTokens }
+	tenant.FloorTokens, tenant.MaxConcurrency = floor, getShare(g.MaxConcurrency)
+	tenant.Burst = cmp.Or(getShare(g.Burst), control.DefaultBurstSeconds*floor)
 }

@@ -1,13 +1,16 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/cli/config"
+	"github.com/floorguard/floorguard/internal/guard/control"
 	"github.com/floorguard/floorguard/internal/tools/checker/history"
 )
 
@@ -60,6 +63,8 @@ func (s *Scenario) validate(document *config.Document) (err error) {
 	requireRange(limits, "learner_budget", s.Limits.LearnerBudget, 0, time.Minute)
 	requireRange(limits, "clock_tolerance", s.Limits.ClockTolerance, 0, time.Minute)
 	requireRange(limits, "max_lag", s.Limits.MaxLag, time.Millisecond, time.Minute)
+	_, weightsErr := s.TokenWeights.Scale()
+	v.require(weightsErr == nil, "token_weights", "are invalid: %v", weightsErr)
 	v.require(len(s.Groups) > 0, "tenants", "must list at least one group")
 	v.require(len(s.Phases) > 0, "phases", "must list at least one phase")
 	groupNames, tenantNames := map[string]bool{AllGroups: true}, make(map[string]bool)
@@ -117,7 +122,16 @@ func (g *Group) validate(v validator) {
 		g.FloorRPS,
 	)
 	requireRange(v, "deadline_ms", g.DeadlineMs, 0, int(maxTimeout.Milliseconds()))
-	requireRange(v, "burst", g.Burst, 0, g.FloorRPS)
+	if g.FloorTokens == 0 {
+		requireRange(v, "burst", g.Burst, 0, g.FloorRPS)
+	} else {
+		v.require(g.FloorRPS == 0, "floor_tokens_per_second", "excludes floor_rps")
+		requireRange(v, "floor_tokens_per_second", g.FloorTokens, g.Count, control.MaxFloor)
+		requireRange(v, "burst", cmp.Or(g.Burst, g.FloorTokens), g.FloorTokens, math.MaxInt32)
+	}
+	requireRange(v, "max_concurrency", g.MaxConcurrency, 0, maxRateRPS)
+	requireRange(v, "min_output_tokens_per_second", g.MinOutputTokensPerSecond, 0, maxRateRPS)
+	requireOneOf(v, "overflow", cmp.Or(g.Overflow, config.OverflowSpill), config.OverflowSpill, config.OverflowReject)
 	requireRange(v, "rate_rps", g.RateRPS, 0.001, maxRateRPS)
 	requireRange(v, "gateways", g.Gateways, 0, 65_535)
 	requireRange(v, "gateway_zipf", g.GatewayZipf, 0, 10)

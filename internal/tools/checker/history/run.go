@@ -61,29 +61,38 @@ type Phase struct {
 	Load string `json:"load"`
 }
 
-// Tenant is a tenant and, if FloorRPS is positive, its contract.
+// Tenant is a tenant and, if HasContract, its contract.
 type Tenant struct {
 	Name       string `json:"name"`
 	Model      string `json:"model,omitempty"`
 	FloorRPS   int    `json:"floor_rps,omitempty"`
 	DeadlineMs int    `json:"deadline_ms,omitempty"`
-	// Burst is the token bucket's depth, or 0 for the contract default.
+	// FloorTokens replaces FloorRPS. Burst is then in weighted tokens too.
+	FloorTokens int `json:"floor_tokens_per_second,omitempty"`
+	// Burst is the token bucket's depth, or 0 for the default of a request floor.
 	Burst int `json:"burst,omitempty"`
 	// MinOutputTokensPerSecond is 0 if the contract states no token rate.
 	MinOutputTokensPerSecond int `json:"min_output_tokens_per_second,omitempty"`
+	// MaxConcurrency is 0 only for a request floor without that limit.
+	MaxConcurrency  int  `json:"max_concurrency,omitempty"`
+	RejectsOverflow bool `json:"rejects_overflow,omitempty"`
 	// Shard is the contract's index in Run.ShardVoters.
 	Shard int `json:"shard,omitempty"`
 	// SendsKeyless says that some of the tenant's requests have no Idempotency-Key.
 	SendsKeyless bool `json:"sends_keyless,omitempty"`
 }
 
+// HasContract reports whether the tenant has a floor in either unit.
+func (t *Tenant) HasContract() bool { return t.FloorRPS > 0 || t.FloorTokens > 0 }
+
 // WorkerNode is one worker process. CapacityRPS and Slots are sums over the workers that it hosts.
 type WorkerNode struct {
-	Name        string `json:"name"`
-	Model       string `json:"model,omitempty"`
-	Workers     int    `json:"workers"`
-	CapacityRPS int    `json:"capacity_rps"`
-	Slots       int    `json:"slots"`
+	Name           string `json:"name"`
+	Model          string `json:"model,omitempty"`
+	Workers        int    `json:"workers"`
+	CapacityRPS    int    `json:"capacity_rps"`
+	CapacityTokens int    `json:"capacity_tokens_per_second,omitempty"`
+	Slots          int    `json:"slots"`
 }
 
 // Limits are the cluster's settings that the promises refer to, and the run's own tolerances.
