@@ -116,7 +116,7 @@ type DeferredAck struct {
 	session     *session
 	settlement  settlement
 	isKeyless   bool
-	generation  uint64 // of the settlementQueue, at DeferAck
+	writeIndex  int // in settlementQueue.writing
 }
 
 func (r *Request) newFinalAck() DeferredAck {

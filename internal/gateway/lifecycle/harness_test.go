@@ -250,6 +250,7 @@ func (h *harness) takeItems() (all protocol.ShardRequest) {
 		all.Queries = append(all.Queries, batch.Queries...)
 		all.Counts = append(all.Counts, batch.Counts...)
 		all.Delivered = append(all.Delivered, batch.Delivered...)
+		all.Delivering = append(all.Delivering, batch.Delivering...)
 		all.Undelivered = append(all.Undelivered, batch.Undelivered...)
 	}
 	h.batches = nil

@@ -47,8 +47,9 @@ type session struct {
 	pending     pendingItems
 	counter     shedCounter
 	settlements settlementQueue
-	// leaseStart is when the latest acknowledged batch was sent; see protocol.DeliveryLease.
-	leaseStart time.Duration
+	// leaseStart is when the latest acknowledged batch was sent; see protocol.SessionLease. unbrokenLeaseStart is
+	// the first leaseStart since that lease last expired.
+	leaseStart, unbrokenLeaseStart time.Duration
 	// attemptQuota has the undecided best-effort attempts, and lookupQuota the
 	// requests that are shed unless their request IDs are taken.
 	attemptQuota, lookupQuota quota
@@ -132,7 +133,7 @@ func enqueue[T any](m *Machine, s *session, list *[]T, item T) {
 // openSession starts a new epoch on route and restates what the gateway holds. A nil route closes the session.
 func (m *Machine) openSession(s *session, route *Guard) {
 	s.pending = pendingItems{}
-	s.settlements.sentCount, s.settlements.barrier, s.settlements.echoedBarrier = 0, 0, 0
+	s.settlements.startEpoch()
 	s.credit.clearBatches()
 	s.search.restart(m.uptime)
 	s.open = route != nil
@@ -198,8 +199,8 @@ func (m *Machine) HandleReply(now time.Duration, reply *protocol.ShardReply) {
 	for index := range reply.Updates {
 		m.handleUpdate(s, &reply.Updates[index])
 	}
-	s.settlements.setBarrier(reply.Barrier)
-	if s.settlements.canEchoBarrier() {
+	s.settlements.barrier = max(s.settlements.barrier, reply.Barrier) // Its echo follows the updates of this reply.
+	if s.settlements.isEchoDue() {
 		s.needsBatch, m.hasPendingItems = true, true
 	}
 	m.hasPendingItems = m.hasPendingItems || m.hasSendableItems(s)
@@ -244,7 +245,7 @@ func (m *Machine) tickSession(s *session) {
 	if !s.restatement.isComplete() && !s.isStalled() {
 		m.continueRestatement(s)
 	}
-	s.needsBatch = s.needsBatch || s.settlements.isDue || s.settlements.canEchoBarrier()
+	s.needsBatch = s.needsBatch || s.settlements.isDue || s.settlements.isEchoDue()
 	if s.needsBatch || m.needsHeartbeat(s, 0) {
 		m.hasPendingItems = true
 	}
@@ -279,6 +280,7 @@ func (m *Machine) sendBatch(s *session) {
 	s.recordReportsSent(m.now)
 	batch.Releases = takeItems(&pending.releases, &room)
 	settlementCount := s.settlements.addToBatch(batch, &room)
+	s.echoBarrier(batch, &room)
 	batch.Attempts = batch.Attempts[:0]
 	batch.Queries = batch.Queries[:0]
 	requestRoom := min(room, s.credit.getInFloorRoom())

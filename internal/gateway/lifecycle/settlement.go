@@ -31,10 +31,12 @@ type settlementQueue struct {
 	isDue bool
 	// barrier is the latest protocol.ShardReply.Barrier of this epoch, and echoedBarrier the latest in a batch.
 	barrier, echoedBarrier uint64
-	// deferredCount counts the settlements whose responses are being written, and precedingCount those of them that
-	// precede barrier. generation counts the barriers of all epochs.
-	deferredCount, precedingCount int
-	generation                    uint64
+	// delivering is the unsent part of the protocol.ShardRequest.Delivering that precedes the echo of listedBarrier.
+	delivering    []protocol.DecisionID
+	listedBarrier uint64
+	// writing has the tickets of the responses that are being written, and 0 at each of freeWriteIndexes.
+	writing          []protocol.DecisionID
+	freeWriteIndexes []int
 }
 
 // isKeyless reports whether the client waits for the output, and has no request ID with which to ask again.
@@ -65,28 +67,53 @@ func (q *settlementQueue) add(ack DeferredAck) {
 	q.isDue = q.isDue || ack.isKeyless || ack.outputBytes >= protocol.OutputBlockBytes
 }
 
-// setBarrier must follow the updates of its reply.
-func (q *settlementQueue) setBarrier(barrier uint64) {
-	if barrier > q.barrier {
-		q.barrier, q.precedingCount = barrier, q.deferredCount
-		q.generation++
-	}
+func (q *settlementQueue) startEpoch() {
+	q.sentCount, q.barrier, q.listedBarrier, q.echoedBarrier, q.delivering = 0, 0, 0, 0, nil
 }
 
 func (q *settlementQueue) beginWrite(deferred *DeferredAck) {
-	deferred.generation = q.generation
-	q.deferredCount++
+	if last := len(q.freeWriteIndexes) - 1; last >= 0 {
+		deferred.writeIndex, q.freeWriteIndexes = q.freeWriteIndexes[last], q.freeWriteIndexes[:last]
+	} else {
+		deferred.writeIndex, q.writing = len(q.writing), append(q.writing, 0)
+	}
+	q.writing[deferred.writeIndex] = deferred.ack.Ticket
 }
 
 func (q *settlementQueue) endWrite(deferred *DeferredAck) {
-	q.deferredCount--
-	if deferred.generation != q.generation {
-		q.precedingCount--
-	}
+	q.writing[deferred.writeIndex], q.freeWriteIndexes = 0, append(q.freeWriteIndexes, deferred.writeIndex)
 }
 
-func (q *settlementQueue) canEchoBarrier() bool {
-	return q.echoedBarrier < q.barrier && q.precedingCount == 0
+func (q *settlementQueue) isEchoDue() bool { return q.echoedBarrier < q.barrier }
+
+// mayDeliver reports whether the unfinished request may still give its client the result of an unsettled ticket.
+func (r *Request) mayDeliver() bool {
+	return r.Status.IsUnsettled && !r.Async && (r.phase != phaseVerifying || r.readFailure == protocol.ReadFailureNone)
+}
+
+// listDelivering returns the sorted tickets whose results are being read or written.
+func (s *session) listDelivering() []protocol.DecisionID {
+	tickets := slices.DeleteFunc(slices.Clone(s.settlements.writing), func(id protocol.DecisionID) bool { return id == 0 })
+	for request := s.first; request != nil; request = request.next {
+		if request.mayDeliver() {
+			tickets = append(tickets, request.Status.Decision)
+		}
+	}
+	slices.Sort(tickets)
+	return slices.Compact(tickets)
+}
+
+// echoBarrier sets the Delivering and Barrier of batch, which must already have its settlements.
+func (s *session) echoBarrier(batch *protocol.ShardRequest, room *int) {
+	q := &s.settlements
+	if q.isEchoDue() && q.listedBarrier == q.echoedBarrier {
+		q.delivering, q.listedBarrier = s.listDelivering(), q.barrier
+	}
+	batch.Delivering = takeItems(&q.delivering, room)
+	if !q.isDue && len(q.delivering) == 0 {
+		q.echoedBarrier = q.listedBarrier
+	}
+	batch.Barrier = q.echoedBarrier
 }
 
 // addToBatch moves up to *room unsent settlements to batch, and returns their count.
@@ -103,16 +130,16 @@ func (q *settlementQueue) addToBatch(batch *protocol.ShardRequest, room *int) in
 	*room -= count
 	q.sentCount += count
 	q.isDue = q.sentCount < len(q.acks)
-	if !q.isDue && q.canEchoBarrier() {
-		q.echoedBarrier = q.barrier
-	}
-	batch.Barrier = q.echoedBarrier
 	return count
 }
 
 // commitSettlements takes the batches that a reply acknowledges, at least one.
 func (m *Machine) commitSettlements(s *session, batches []unacknowledgedBatch) {
-	s.leaseStart = batches[len(batches)-1].monotonicSentAt
+	sentAt := batches[len(batches)-1].monotonicSentAt
+	if m.now-s.leaseStart > protocol.SessionLease {
+		s.unbrokenLeaseStart = sentAt
+	}
+	s.leaseStart = sentAt
 	count, queue := 0, &s.settlements
 	for index := range batches {
 		count += batches[index].settlementCount
@@ -128,7 +155,9 @@ func (m *Machine) commitSettlements(s *session, batches []unacknowledgedBatch) {
 
 // mayBeCredited reports whether the leader may have taken this gateway for dead since it sent the request's Status.
 func (e *environment) mayBeCredited(request *Request) bool {
-	return request.Status.IsUnsettled && request.isKeyless() && e.now-request.leaseStart > protocol.DeliveryLease
+	s := request.session
+	return request.Status.IsUnsettled && !request.Async && (e.now-request.leaseStart > protocol.DeliveryLease ||
+		e.now-s.leaseStart > protocol.SessionLease || request.leaseStart < s.unbrokenLeaseStart)
 }
 
 // MayHaveUnreadDisconnect reports whether the request is keyless, has had no output, and was open during a pause of
@@ -146,7 +175,7 @@ func (m *Machine) postponeAnswer(request *Request) bool {
 		m.verifyStatus(request, protocol.ReadUnavailable)
 	case request.phase == phaseFetching && !request.HasOutput:
 		m.verifyStatus(request, protocol.ReadAbsent)
-	case m.mayBeCredited(request):
+	case request.HasOutput && m.mayBeCredited(request):
 		m.verifyStatus(request, protocol.ReadFailureNone)
 	case m.MayHaveUnreadDisconnect(request) && !m.output.ConfirmClient(request):
 		m.Workers.endCall(request)
@@ -163,7 +192,7 @@ func (m *Machine) verifyStatus(request *Request, failure protocol.ReadFailure) {
 	m.Workers.endCall(request)
 	request.phase, request.readFailure, request.verifyAt = phaseVerifying, failure, 0
 	m.setDecisionDeadline(request, 0)
-	if failure == protocol.ReadFailureNone {
+	if failure == protocol.ReadFailureNone && !request.isRepeatable() {
 		request.deadline = m.now + m.catalog.Settings.RequestTimeout
 	}
 	m.addWaiting(request)
@@ -177,7 +206,7 @@ func (m *Machine) sendVerification(request *Request) {
 
 // handleVerification takes the answer to sendVerification. It is not StateClosed after request_id_retention.
 func (m *Machine) handleVerification(request *Request, update *protocol.Update) {
-	if request.readFailure == protocol.ReadAbsent && update.IsUnsettled { // The credit waits for a barrier.
+	if request.readFailure != protocol.ReadFailureNone && update.IsCreditPending {
 		request.verifyAt = m.now + verificationInterval
 		if m.now-request.ReceivedAt < m.catalog.Settings.RequestTimeout+protocol.DeliveryTimeout {
 			m.setDecisionDeadline(request, 0)

@@ -146,7 +146,9 @@ func TestPendingCreditIsVerifiedAgainOncePerAnswer(t *testing.T) {
 	h.update(h.submit(request), unsettledOnWorker1)
 	link := h.connectWorker()
 	h.Workers.HandleChunk(h.time, link, &protocol.Chunk{Handle: h.reads[0].Handle, Kind: protocol.ChunkExpired})
-	for _, answer := range []protocol.Update{unsettledOnWorker1, unsettledOnWorker1, creditedOnWorker1} {
+	pending := unsettledOnWorker1
+	pending.IsCreditPending = true
+	for _, answer := range []protocol.Update{pending, pending, creditedOnWorker1} {
 		h.runFor(h.config.DecisionTimeout / 2)
 		require.Len(t, h.takeItems().Watches, 1)
 		require.Empty(t, h.finished)
@@ -167,17 +169,47 @@ func (h *harness) sendBarrier(barrier uint64, updates ...protocol.Update) protoc
 	return items
 }
 
-func TestBarrierIsEchoedOnlyAfterTheWritesThatPrecedeIt(t *testing.T) {
+func TestEchoOfABarrierListsAResponseUntilItsWriteIsSettled(t *testing.T) {
 	h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
 	h.sendResult(h.startRunning(request), protocol.Result{Body: []byte("answer")})
 	var deferred DeferredAck
 	h.onFinish = func(finished *Request) { deferred, _ = finished.DeferAck() }
 	closed := unsettledOnWorker1
 	closed.Handle, closed.Decision = request.Attempt.Handle, 50
-	require.Zero(t, h.sendBarrier(7, closed).Barrier)
+	require.Equal(t, protocol.ShardRequest{Barrier: 7, Delivering: onlyTicket}, selectSettlements(h.sendBarrier(7, closed)))
 	h.Workers.QueueDeferredAck(deferred, true)
-	h.runFor(2 * busyTickInterval)
-	require.Equal(t, uint64(7), h.batches[0].Barrier)
-	require.Equal(t, onlyTicket, h.batches[0].Delivered)
-	require.Equal(t, uint64(8), h.sendBarrier(8).Barrier)
+	require.Equal(t, protocol.ShardRequest{Barrier: 8, Delivered: onlyTicket}, selectSettlements(h.sendBarrier(8)))
+}
+
+func selectSettlements(items protocol.ShardRequest) protocol.ShardRequest {
+	return protocol.ShardRequest{Barrier: items.Barrier, Delivered: items.Delivered, Delivering: items.Delivering}
+}
+
+func TestEchoOfABarrierListsAReadUntilItFails(t *testing.T) {
+	h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
+	h.update(h.submit(request), unsettledOnWorker1)
+	link := h.connectWorker()
+	require.Equal(t, protocol.ShardRequest{Barrier: 7, Delivering: onlyTicket}, selectSettlements(h.sendBarrier(7)))
+	h.Workers.HandleChunk(h.time, link, &protocol.Chunk{Handle: h.reads[0].Handle, Kind: protocol.ChunkExpired})
+	require.Equal(t, protocol.ShardRequest{Barrier: 8}, selectSettlements(h.sendBarrier(8)))
+}
+
+func TestKeyedTransferIsVerifiedAfterItsSessionLeaseHasExpired(t *testing.T) {
+	output := newOutput(2*blockBytes + 1)
+	for _, isRenewed := range []bool{false, true} {
+		h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
+		h.update(h.submit(request), unsettledOnWorker1)
+		link := h.connectWorker()
+		h.answerRead(link, output)
+		if h.time += protocol.BarrierTimeout; isRenewed {
+			h.runFor(2 * protocol.SessionHeartbeatInterval)
+		}
+		for len(h.reads) > 0 {
+			h.answerRead(link, output)
+		}
+		h.runFor(busyTickInterval)
+		h.update(request, creditedOnWorker1)
+		require.Equal(t, []*Request{request}, h.finished)
+		require.Len(t, h.stream, blockBytes)
+	}
 }

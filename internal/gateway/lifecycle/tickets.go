@@ -225,6 +225,7 @@ func (m *Machine) handleUpdate(s *session, update *protocol.Update) {
 
 func (m *Machine) handleQueryAnswer(request *Request, update *protocol.Update) {
 	request.Status = *update
+	request.setSettlementState(update)
 	age := m.now - request.ReceivedAt
 	switch {
 	case update.State == protocol.StateClosed:

@@ -63,7 +63,7 @@ func (l *Leader) resetVolatileState() {
 	}
 	l.settler = settler{
 		step: &l.step, ledger: l.ledger, log: &l.log, sessions: &l.sessions, evictor: &l.evictor,
-		holders: map[protocol.WorkerID]resultHolder{}, absent: map[protocol.DecisionID]barrier{},
+		holders: map[protocol.WorkerID]resultHolder{}, barriers: map[protocol.DecisionID]barrier{},
 	}
 	l.redirector = redirector{ledger: l.ledger, sessions: &l.sessions}
 	l.restorer = restorer{

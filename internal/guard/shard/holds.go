@@ -52,7 +52,7 @@ func (h *holdHandler) handleWatch(from *session, watch *protocol.Watch, archived
 	} else {
 		h.settler.renewBarrier(watch.Ticket)
 	}
-	if unsettled := h.settler.findAbsent(watch.Ticket); unsettled != nil { // Its request ID may expire during the barrier.
+	if unsettled := h.settler.ledger.FindUnsettled(watch.Ticket); unsettled != nil { // Its request ID may have expired.
 		h.settler.describeClosed(h.sessions.addUpdate(from, watch.Handle), &unsettled.Entry, false)
 		return
 	}

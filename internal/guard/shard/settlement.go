@@ -31,8 +31,8 @@ type resultHolder struct {
 // settler ends each unsettled ticket with its delivery, its expiry or a credit.
 //
 // Invariant: only a fault, or a client that has left before any output, causes a credit. A worker cannot evict a
-// result before its delivery is committed, a gateway delivers only within protocol.DeliveryLease, and an absent result
-// is credited only after a barrier.
+// result before its delivery is committed, a gateway delivers only within its leases, and a result that a client can
+// read by its request ID is credited only after a barrier.
 type settler struct {
 	step     *stepState
 	ledger   *ledger.Ledger
@@ -44,8 +44,8 @@ type settler struct {
 	holders        map[protocol.WorkerID]resultHolder
 	workersVersion uint64
 	sweepIndex     int
-	// absent has the tickets whose results no worker has. It may have settled ones until the end of a sweep.
-	absent map[protocol.DecisionID]barrier
+	// barriers has the tickets whose credits are pending. It may have settled ones until the end of a sweep.
+	barriers map[protocol.DecisionID]barrier
 	// outageEndedAt is the elapsed time at which no client could last fetch a result. sweptAt is the previous step's now.
 	outageEndedAt time.Duration
 	sweptAt       protocol.Time
@@ -64,6 +64,9 @@ func (s *settler) handleSettlements(from *session, request *Request) {
 			s.creditTicket(unsettled, protocol.CodeCancelled)
 		}
 	}
+	for _, id := range request.Delivering {
+		s.blockBarrier(id)
+	}
 }
 
 // handleReadFailure takes a Watch whose gateway got no result for its client.
@@ -74,8 +77,7 @@ func (s *settler) handleReadFailure(from *session, watch *protocol.Watch) {
 		s.logDelivery(record.DeliveryUnavailable, watch.Ticket)
 	case s.mayHaveExpired(unsettled):
 		s.logDelivery(record.DeliveryExpired, watch.Ticket)
-	case watch.ReadFailure == protocol.ReadAbsent && unsettled.Gateway != from.reply.Gateway &&
-		!s.hasPassedBarrier(s.ensureBarrier(watch.Ticket)):
+	case unsettled.Gateway != from.reply.Gateway && !s.advanceBarrier(watch.Ticket):
 		if !unsettled.IsUnavailable { // A later leader must not let the ticket expire.
 			s.logDelivery(record.DeliveryUnavailable, watch.Ticket)
 		}
@@ -103,7 +105,12 @@ func (s *settler) describeClosed(update *protocol.Update, closed *requestid.Entr
 	describeClosed(update, closed)
 	unsettled := s.ledger.FindUnsettled(closed.Ticket)
 	update.IsUnsettled = unsettled != nil
-	if isRead && unsettled != nil && (unsettled.Gateway != 0 || unsettled.IsUnavailable) {
+	update.IsCreditPending = unsettled != nil && s.hasBarrier(closed.Ticket)
+	if !isRead || unsettled == nil {
+		return
+	}
+	s.renewBarrier(closed.Ticket)
+	if unsettled.Gateway != 0 || unsettled.IsUnavailable {
 		s.logDelivery(record.DeliveryRequested, closed.Ticket)
 	}
 }
@@ -161,8 +168,9 @@ func (s *settler) reviewTicket(unsettled *ledger.Unsettled) (cause protocol.Code
 	}
 	holder := s.findHolder(unsettled.Worker)
 	retention, age := max(holder.retention, protocol.DeliveryTimeout), s.step.getAge(unsettled.CompletedAt)
-	switch pending, isAbsent := s.absent[unsettled.Ticket]; {
-	case unsettled.IsUnavailable && (s.isUnavailableTooLong(unsettled) || isAbsent && s.hasPassedBarrier(pending)):
+	switch {
+	case unsettled.IsUnavailable && (s.isUnavailableTooLong(unsettled) || s.hasBarrier(unsettled.Ticket)) &&
+		s.advanceBarrier(unsettled.Ticket):
 		return protocol.CodeWorkerLost, false
 	case unsettled.IsUnavailable:
 		return protocol.CodeNone, false

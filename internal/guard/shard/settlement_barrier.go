@@ -6,23 +6,27 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/trusted/ledger"
 )
 
-// maxBarrierSilence is the silence, under one leader, after which a barrier takes a gateway for dead. It is P4's bound
-// for the tickets of a dead gateway.
-const maxBarrierSilence = 5 * time.Second
+const (
+	// barrierRetryInterval is the least time between two barriers of a ticket whose result a gateway is delivering.
+	barrierRetryInterval = 100 * time.Millisecond
+	// predecessorOverlap is how long after an election the deposed leader may still renew a protocol.SessionLease.
+	predecessorOverlap = time.Second
+)
 
-// A result that is absent from its worker may have reached a client through a gateway that has yet to confirm it. The
-// log does not name all gateways that may have it, so its credit waits for each to echo a protocol.ShardReply.Barrier.
+// A result that one gateway cannot read may be on its way to a client through another. The log does not name the
+// gateways that may have it, so its credit waits for each to echo a protocol.ShardReply.Barrier.
 type barrier struct {
 	sequence  uint64
 	startedAt time.Duration
+	// isBlocked says that a gateway has listed the ticket in protocol.ShardRequest.Delivering since startedAt.
+	isBlocked bool
 }
 
 func (s *settler) startBarrier(ticket protocol.DecisionID) {
 	s.sessions.barrier++
-	s.absent[ticket] = barrier{s.sessions.barrier, s.step.elapsed}
+	s.barriers[ticket] = barrier{sequence: s.sessions.barrier, startedAt: s.step.elapsed}
 	for _, to := range s.sessions.ordered {
 		if !to.broken {
 			s.sessions.markDirty(to)
@@ -30,43 +34,51 @@ func (s *settler) startBarrier(ticket protocol.DecisionID) {
 	}
 }
 
-func (s *settler) ensureBarrier(ticket protocol.DecisionID) barrier {
-	if _, found := s.absent[ticket]; !found {
-		s.startBarrier(ticket)
-	}
-	return s.absent[ticket]
+func (s *settler) hasBarrier(ticket protocol.DecisionID) bool {
+	_, found := s.barriers[ticket]
+	return found
 }
 
-// renewBarrier must precede the answer to a restated hold, whose gateway may have the result in its memory.
+// renewBarrier must accompany each answer after which a gateway may deliver the ticket's result.
 func (s *settler) renewBarrier(ticket protocol.DecisionID) {
-	if _, found := s.absent[ticket]; found {
+	if s.hasBarrier(ticket) {
 		s.startBarrier(ticket)
 	}
 }
 
-// findAbsent returns the ticket if its credit waits for a barrier, or nil.
-func (s *settler) findAbsent(ticket protocol.DecisionID) *ledger.Unsettled {
-	if _, found := s.absent[ticket]; !found {
-		return nil
+func (s *settler) blockBarrier(ticket protocol.DecisionID) {
+	if pending, found := s.barriers[ticket]; found {
+		pending.isBlocked = true
+		s.barriers[ticket] = pending
 	}
-	return s.ledger.FindUnsettled(ticket)
 }
 
-// hasPassedBarrier reports whether each gateway has echoed pending or is dead. One that only sends delays a credit for
-// at most protocol.DeliveryTimeout.
+// advanceBarrier starts or repeats the ticket's barrier if necessary, and reports whether its credit is safe.
+func (s *settler) advanceBarrier(ticket protocol.DecisionID) bool {
+	if pending, found := s.barriers[ticket]; !found ||
+		pending.isBlocked && s.step.elapsed-pending.startedAt >= barrierRetryInterval {
+		s.startBarrier(ticket)
+	}
+	pending := s.barriers[ticket]
+	return !pending.isBlocked && s.hasPassedBarrier(pending)
+}
+
+// hasPassedBarrier reports whether each gateway has echoed pending after restating its holds, or has lost its
+// protocol.SessionLease. One that only sends delays a credit for protocol.DeliveryTimeout, which outlasts every
+// protocol.DeliveryLease from before the barrier.
 func (s *settler) hasPassedBarrier(pending barrier) bool {
 	sessions, elapsed := s.sessions, s.step.elapsed
-	isBehind := func(current *session) bool { return current.echoedBarrier < pending.sequence }
+	isBehind := func(current *session) bool { return current.echoedBarrier < pending.sequence || !current.synchronized }
 	mayReturn := func(gateway protocol.GatewayRegistration) bool {
 		return gateway.IsOpen() && sessions.byGateway[gateway.Incarnation] == nil &&
-			elapsed-sessions.expiredReceivedAt[gateway.Incarnation] <= maxBarrierSilence
+			elapsed-max(sessions.expiredReceivedAt[gateway.Incarnation], predecessorOverlap) <= protocol.BarrierTimeout
 	}
 	return elapsed-pending.startedAt > protocol.DeliveryTimeout ||
 		!slices.ContainsFunc(sessions.ordered, isBehind) && !slices.ContainsFunc(s.step.catalog.Gateways, mayReturn)
 }
 
 func (s *settler) removeSettledBarriers() {
-	maps.DeleteFunc(s.absent, func(ticket protocol.DecisionID, _ barrier) bool {
+	maps.DeleteFunc(s.barriers, func(ticket protocol.DecisionID, _ barrier) bool {
 		return s.ledger.FindUnsettled(ticket) == nil
 	})
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/floorguard/floorguard/internal/guard/shard"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 // runWithGateway is run with the heartbeats of gateway.
@@ -68,14 +67,54 @@ func TestUnfetchedResultSettlesOneRetentionAfterAnOutage(t *testing.T) {
 	f.requireBilled()
 }
 
+// echoWhileDelivering runs gateway 3, which echoes each barrier after it has listed delivering.
+func (f *fixture) echoWhileDelivering(duration time.Duration, delivering ...protocol.DecisionID) {
+	delete(f.sessions, 3)
+	for range duration / shard.IdleTickInterval {
+		f.send(3, protocol.ShardRequest{})
+		f.send(3, protocol.ShardRequest{Delivering: delivering, Barrier: f.lastReply.Barrier})
+		f.run(shard.IdleTickInterval)
+	}
+}
+
 func TestResultThatAKeyedReadDeliversIsNotCredited(t *testing.T) {
-	const reason = "a delivered result is credited"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		f, ticket := newCompletedFixture(t, false)
-		require.True(t, f.query(3, protocol.QueryLookup, "a").IsUnsettled)
-		f.reportReadFailure(ticket, protocol.ReadUnavailable) // Only gateway 2 is cut off from the worker.
-		f.runWithGateway(3, resultRetention+2*time.Second)
-		f.send(3, protocol.ShardRequest{Delivered: []protocol.DecisionID{ticket.Decision}})
-		require.Zero(t, f.getUsage().CreditedRequests, reason)
-	})
+	for _, failure := range []protocol.ReadFailure{protocol.ReadUnavailable, protocol.ReadAbsent} {
+		for _, isDelivered := range []bool{true, false} {
+			f, ticket := newCompletedFixture(t, false)
+			require.True(t, f.query(3, protocol.QueryLookup, "a").IsUnsettled)
+			f.reportReadFailure(ticket, failure) // Only gateway 2 fails.
+			f.echoWhileDelivering(resultRetention+2*protocol.DeliveryTimeout, ticket.Decision)
+			f.requireBilled()
+			if isDelivered {
+				f.send(3, protocol.ShardRequest{Delivered: []protocol.DecisionID{ticket.Decision}})
+			}
+			if f.echoWhileDelivering(3 * time.Second); isDelivered {
+				f.requireBilled()
+			} else {
+				f.requireCredited()
+			}
+		}
+	}
+}
+
+func TestReadThatBeginsAfterAnEchoRenewsTheBarrier(t *testing.T) {
+	f, ticket := newCompletedFixture(t, false)
+	f.send(3, protocol.ShardRequest{})
+	f.reportReadFailure(ticket, protocol.ReadAbsent)
+	f.echoBarrier(1, 3)
+	f.send(3, protocol.ShardRequest{Barrier: f.lastReply.Barrier, Queries: []protocol.Query{
+		{Handle: 98, Kind: protocol.QueryLookup, Key: protocol.NewRequestKey(1, []byte("a"))},
+	}})
+	require.True(t, f.reportAbsence(ticket, 1).IsCreditPending)
+	require.True(t, f.reportAbsence(ticket, 1, 3).IsCredited)
+}
+
+func TestEchoCountsOnlyAfterTheGatewayHasRestatedItsHolds(t *testing.T) {
+	f, ticket := newCompletedFixture(t, false)
+	f.reportReadFailure(ticket, protocol.ReadAbsent)
+	f.isRestating = true
+	f.echoBarrier(1)
+	f.isRestating = false
+	require.True(t, f.reportAbsence(ticket).IsCreditPending)
+	require.True(t, f.reportAbsence(ticket, 1).IsCredited)
 }

@@ -248,7 +248,10 @@ func TestPollingClientOfAnUnavailableResultIsCredited(t *testing.T) {
 			delete(f.sessions, 3)
 			f.query(3, protocol.QueryLookup, "a")
 			f.run(2 * time.Second)
-			f.reportReadFailure(ticket, protocol.ReadUnavailable)
+			if f.reportReadFailure(ticket, protocol.ReadUnavailable).IsCreditPending { // The client waits for it.
+				f.echoBarrier(2)
+				f.run(shard.IdleTickInterval)
+			}
 			f.run(pause)
 		}
 		f.requireCredited()

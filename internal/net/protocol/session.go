@@ -32,8 +32,12 @@ const (
 	SessionTimeout = time.Second
 	// DeliveryTimeout is the silence after which a gateway counts as dead for its requests without an Idempotency-Key.
 	DeliveryTimeout = 30 * time.Second
-	// DeliveryLease is how long after it sent a batch a gateway may act on the reply that such a request is not credited.
+	// DeliveryLease is how long after it sent a batch a gateway may act on the reply that a ticket is not credited.
 	DeliveryLease = DeliveryTimeout / 2
+	// BarrierTimeout is the silence after which a gateway need not echo a ShardReply.Barrier.
+	BarrierTimeout = 5 * time.Second
+	// SessionLease is how long after it sent its latest acknowledged batch a gateway may deliver unsettled results.
+	SessionLease = BarrierTimeout * 9 / 10
 	// MaxCatalogAge is the age up to which a gateway's catalog is fresh. An older one admits
 	// and refuses nothing, which bounds how long a revoked key still works, and a new one is unknown.
 	MaxCatalogAge = time.Second
@@ -84,8 +88,10 @@ type ShardRequest struct {
 	// Delivered settles the tickets whose results were written to a client, or in part to one that then left.
 	// Undelivered asks for the credit of keyless tickets whose clients left before any output.
 	Delivered, Undelivered []DecisionID
-	// Barrier echoes a ShardReply.Barrier of this epoch. This batch and the earlier ones settle every response that the
-	// gateway had finished once it had handled that reply.
+	// Delivering has the unsettled tickets whose results the gateway was reading or writing after it learned of a barrier.
+	Delivering []DecisionID
+	// Barrier echoes a ShardReply.Barrier of this epoch. This batch and the earlier ones settle, or list in Delivering,
+	// every ticket whose result the gateway may deliver on the basis of that reply or an earlier one.
 	Barrier uint64
 }
 
@@ -112,6 +118,7 @@ func (r *ShardRequest) Code(c *codec.Coder) {
 	codec.Slice(c, &r.Counts)
 	CodeTickets(c, &r.Delivered, 0)
 	CodeTickets(c, &r.Undelivered, 0)
+	CodeTickets(c, &r.Delivering, 0)
 	codec.Uint(c, &r.Barrier)
 }
 
@@ -546,6 +553,8 @@ type Update struct {
 	// IsUnsettled says that the leader must learn what becomes of a completion's result. IsCredited says that the
 	// result is lost and must not be served, and that Outcome's bill is reversed.
 	IsUnsettled, IsCredited bool
+	// IsCreditPending says that an unsettled ticket is credited unless a gateway is delivering its result.
+	IsCreditPending bool
 	// LoggedLatency is the latency that the log shows, at least 1 µs. It and Conforming
 	// are set only for the holders of an assured ticket, at the moment when it closes.
 	LoggedLatency time.Duration
@@ -566,7 +575,8 @@ func (u *Update) Code(c *codec.Coder) {
 	codec.Int(c, &u.Window)
 	codec.Uint(c, &u.Class)
 	codec.Uint(c, &u.Model)
-	codec.Flags(c, &u.Replayed, &u.Stream, &u.FloorFull, &u.IsRedirected, &u.Conforming, &u.IsUnsettled, &u.IsCredited)
+	codec.Flags(c, &u.Replayed, &u.Stream, &u.FloorFull, &u.IsRedirected, &u.Conforming, &u.IsUnsettled, &u.IsCredited,
+		&u.IsCreditPending)
 	if u.IsRedirected {
 		codec.Uint(c, &u.NextShard)
 		u.Redirect.Code(c)

@@ -78,10 +78,9 @@ func (c *checker) checkCredit(id ticketID, ticket *decision, sent *request) {
 		if asked.submittedAt > ticket.creditedAt && asked.isCompleted() && !asked.Status.IsCredited {
 			c.fail(Billing, "%v does not see the credit of ticket %v", asked, id)
 		}
-		// A write and its confirmation cannot be atomic. Only a worker's crash can overtake a healthy gateway's.
+		// A write and its confirmation cannot be atomic.
 		mayBeUnconfirmed := isImpaired(asked.gateway.machine, asked.finishedAt, asked.finishedAt+confirmationTime) &&
-			asked.finishedAt < ticket.creditedAt ||
-			ticket.creditCause == protocol.CodeWorkerLost && ticket.creditedAt < asked.finishedAt+confirmationTime
+			asked.finishedAt < ticket.creditedAt
 		if asked.hasReceivedResult() && asked.EndReason == lifecycle.EndAnswered && !mayBeUnconfirmed {
 			c.fail(Billing, "%v gets the result of ticket %v, which is credited at %v", asked, id, ticket.creditedAt)
 		}

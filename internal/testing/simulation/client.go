@@ -158,7 +158,11 @@ func (s *simulation) scheduleAttempt(delay time.Duration, of *request, kind life
 
 // submitAttempt sends one HTTP request to a random gateway.
 func (s *simulation) submitAttempt(of *request, kind lifecycle.Kind, variant uint32) *attempt {
-	target, content := s.drawGateway(of.tenant), of.body
+	return s.submitAttemptTo(s.drawGateway(of.tenant), of, kind, variant)
+}
+
+func (s *simulation) submitAttemptTo(target *gateway, of *request, kind lifecycle.Kind, variant uint32) *attempt {
+	content := of.body
 	content.variant = variant
 	data := codec.Append(nil, &content)
 	size := protocol.RequestSize{

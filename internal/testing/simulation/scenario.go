@@ -75,6 +75,8 @@ type Scenario struct {
 	HasControlPartition bool
 	// GatewayOutage, unless 0, is the duration of one pause or isolation of all gateways but the first.
 	GatewayOutage time.Duration
+	// ReadFault follows Duration.
+	ReadFault ReadFault
 	// ClockStep, unless 0, is a step of all guards' wall clocks in the middle of Duration.
 	ClockStep time.Duration
 

@@ -256,6 +256,9 @@ func (s *simulation) runLoad() {
 	}
 	s.startFaults()
 	s.runFor(s.Duration + s.GatewayOutage)
+	if s.ReadFault != NoReadFault {
+		s.runReadFault()
+	}
 	for kind, machines := range s.machines {
 		for _, healed := range machines {
 			s.result.Traffic[kind], healed.wallOffset = append(s.result.Traffic[kind], healed.traffic), 0

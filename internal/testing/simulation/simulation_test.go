@@ -114,6 +114,13 @@ func TestLongGatewayOutageDeliversOrCreditsEachResult(t *testing.T) {
 	}
 }
 
+func TestResultThatOneGatewayCannotReadIsDeliveredOrCredited(t *testing.T) {
+	total := runSeeds(t, simulation.DrawReadFaultScenario)
+	if *seedCount >= 100 {
+		assert.Positive(t, total.Credits[protocol.CodeWorkerLost])
+	}
+}
+
 func TestPartitionOfAShardFromTheControlLeaderMissesNoFloor(t *testing.T) {
 	total := runSeeds(t, simulation.DrawControlPartitionScenario)
 	assert.Greater(t, total.FloorAttempts, total.Requests/10)

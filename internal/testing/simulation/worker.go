@@ -32,6 +32,9 @@ func (s *simulation) bootWorker(p *process) {
 	limits := core.NewDefaultLimits()
 	limits.MinReportingJobs = 0 // The simulated workers are too small to reach the default.
 	limits.ResultCacheBytes = s.ResultCacheBytes
+	if s.ReadFault != NoReadFault {
+		limits.ResultRetention = readFaultRetention
+	}
 	if s.HasSmallOutputLimits {
 		limits.MaxOutputBytes = maxOutputBytes * 3 / 4
 		limits.MaxUnfetchedBytes = smallUnfetchedBytes
