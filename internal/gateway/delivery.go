@@ -76,7 +76,11 @@ func (g *gateway) Deliver(request *lifecycle.Request, data []byte) {
 	} else {
 		x.writeBodyPart(data)
 	}
-	g.markClientDirty(x.conn)
+	if x.Attempt.Stream && x.HasDeliveredContent && x.conn.GetUnsentBytes() <= maxQueuedWriteBytes {
+		g.writes.push(g.machine.GetTime(), x.conn.GetConn(), x.Status.Class)
+	} else {
+		g.markClientDirty(x.conn)
+	}
 }
 
 func (x *exchange) writeEvents(data []byte) {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"runtime"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/gateway/httpserver"
@@ -40,7 +41,7 @@ func (g *gateway) finishRound() time.Duration {
 	for _, peer := range list.peers {
 		peer.isDirty = false
 	}
-	hasUnwrittenResponses := len(g.unwritten.responses) > 0
+	hasUnwrittenResponses, hasQueuedTokens := len(g.unwritten.responses) > 0, !g.writes.isEmpty()
 	g.mutex.Unlock()
 
 	eventloop.RunBatch(len(list.peers)+len(list.clients), list.flushConnection)
@@ -55,6 +56,10 @@ func (g *gateway) finishRound() time.Duration {
 	clear(list.peers)
 	clear(list.clients)
 	list.peers, list.clients = list.peers[:0], list.clients[:0]
+	if hasQueuedTokens && g.writeQueuedTokens() {
+		g.loop.RequestRound()
+		runtime.Gosched() // The loop may not sleep before that round.
+	}
 	return next - g.readMonotonic()
 }
 

@@ -190,6 +190,7 @@ type gateway struct {
 	mutex   sync.Mutex // protects the fields below, and every exchange after Submit
 	machine *lifecycle.Machine
 	dirty   flushList
+	writes  writeQueue
 	scratch responseScratch
 	// unwritten has the responses whose workers wait for an Ack.
 	unwritten unwrittenList

@@ -155,6 +155,9 @@ func (g *gateway) DialWorker(link *lifecycle.Link) {
 		conn, err := g.endpoint.Dial(ctx, link.Address, pki.RoleWorker)
 		if err == nil {
 			context.AfterFunc(ctx, conn.Close)
+			if link.IsBulk() {
+				conn.SetBulk()
+			}
 			now := g.lock()
 			attached.current = &peer{conn: conn}
 			g.machine.Workers.HandleWorkerConnect(now, link)

@@ -34,8 +34,8 @@ type agent struct {
 	loop         *eventloop.Loop
 	// discoveredGuards are the listed guards that are not in Config.Guards. A stored slice is never modified.
 	discoveredGuards atomic.Pointer[[]string]
-	// flushing and flushingGuards hold the connections to gateways and to guards that the current round writes to.
-	flushing, flushingGuards []*transport.Conn
+	// These hold the connections that the current round writes to.
+	flushing, flushingBulk, flushingGuards connList
 
 	mutex     sync.Mutex // protects the fields below
 	host      *core.Host
@@ -102,9 +102,12 @@ func (a *agent) finishRound() time.Duration {
 		}
 	}
 	for _, target := range a.unflushed {
-		if target.conn.Peer.Role == pki.RoleGuard {
+		switch {
+		case target.conn.Peer.Role == pki.RoleGuard:
 			a.flushingGuards = append(a.flushingGuards, target.conn)
-		} else {
+		case target.session.Options.IsBulk:
+			a.flushingBulk = append(a.flushingBulk, target.conn)
+		default:
 			a.flushing = append(a.flushing, target.conn)
 		}
 		target.unflushed = false
@@ -113,18 +116,25 @@ func (a *agent) finishRound() time.Duration {
 	a.unflushed = a.unflushed[:0]
 	a.mutex.Unlock()
 
-	eventloop.RunBatch(len(a.flushing), a.flushConnection)
+	a.flushing.flushAll()
+	a.flushingBulk.flushAll()
 	// An outcome follows its response, so that a crash between the two writes bills no response that is lost.
-	for _, conn := range a.flushingGuards {
-		conn.Flush()
-	}
-	clear(a.flushing)
-	clear(a.flushingGuards)
-	a.flushing, a.flushingGuards = a.flushing[:0], a.flushingGuards[:0]
+	a.flushingGuards.flushAll()
 	return max(deadline.Sub(now), minTimerInterval)
 }
 
-func (a *agent) flushConnection(index int) { a.flushing[index].Flush() }
+type connList []*transport.Conn
+
+// flushAll empties the list.
+func (l *connList) flushAll() {
+	if len(*l) > 0 {
+		eventloop.RunBatch(len(*l), l.flushConnection)
+		clear(*l)
+		*l = (*l)[:0]
+	}
+}
+
+func (l *connList) flushConnection(index int) { (*l)[index].Flush() }
 
 // runTimersLocked returns the time of the next timer.
 func (a *agent) runTimersLocked(now protocol.Time) protocol.Time {
@@ -213,7 +223,11 @@ func (p *peer) handleFrame(frame protocol.Frame, payload []byte) error {
 	defer p.agent.unlock()
 	if role == pki.RoleGateway {
 		p.agent.retention.lastGatewayFrameAt = now
-		return host.HandleGatewayFrame(now, p.session, frame, payload)
+		err := host.HandleGatewayFrame(now, p.session, frame, payload)
+		if frame == protocol.FrameLinkOptions && p.session.Options.IsBulk {
+			p.conn.SetBulk()
+		}
+		return err
 	}
 	if role != pki.RoleGuard || frame != protocol.FrameStop {
 		return core.ErrUnexpectedFrame

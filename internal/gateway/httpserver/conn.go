@@ -59,8 +59,9 @@ type DisconnectListener interface {
 
 // Conn is a client connection. Over HTTP/1.1 it is also the Exchange of its current request.
 type Conn struct {
-	// FlushRound is for the handler, which may use it to flush a connection once for many exchanges.
-	FlushRound uint64
+	// FlushRound and IsWriteQueued are for the handler, which may use them to flush a connection once for many exchanges.
+	FlushRound    uint64
+	IsWriteQueued [2]bool
 
 	http2  atomic.Pointer[http2Conn] // nil for HTTP/1.1
 	server *Server

@@ -13,9 +13,6 @@ const (
 	redialDelay = 50 * time.Millisecond
 	// silentRedialDelay replaces redialDelay for a worker that has missed heartbeats.
 	silentRedialDelay = 400 * time.Millisecond
-	// bulkBytes is the body size from which a best-effort dispatch uses a second
-	// connection, so that it does not delay assured dispatches.
-	bulkBytes = 64 << 10
 )
 
 // WorkerClient dispatches assignments (this file, upload.go), reads their output (transfer.go, acks.go), and keeps the
@@ -157,8 +154,7 @@ func (w *WorkerClient) startCall(request *Request) {
 	case isFetch && w.bypassSilentWorker(request, worker):
 		return
 	case isFetch || !w.catalog.IsWorkerLost(id):
-		isBulk := !isFetch && len(request.Body) >= bulkBytes && request.Status.Class == protocol.BestEffort
-		link = w.links.acquire(linkName{worker.Address, isBulk}, w.now, w.uptime)
+		link = w.links.acquire(linkName{worker.Address, request.needsBulkLink()}, w.now, w.uptime)
 	}
 	if link != nil {
 		link.workerID = worker.ID

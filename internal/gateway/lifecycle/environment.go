@@ -22,6 +22,8 @@ type environment struct {
 	nextTick time.Duration
 	// lastPause is the latest time for which this process did not run for at least minRecordedPause.
 	lastPause timeSpan
+	// outputDelay is Machine.GetOutputDelay.
+	outputDelay time.Duration
 
 	catalog *catalog.Catalog
 	// workersVersion is the version of the last change of catalog.Workers.

@@ -358,6 +358,7 @@ func (h *harness) SendToWorker(link *Link, frame protocol.Frame, message codec.C
 	case protocol.FrameDispatch:
 		h.dispatches = append(h.dispatches, *message.(*protocol.Dispatch))
 		h.acks = append(h.acks, h.getLastDispatch().Acks...)
+	case protocol.FrameLinkOptions:
 	case protocol.FramePing:
 		h.workerPings++
 	case protocol.FrameRead:

@@ -8,9 +8,17 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
+// linkName identifies one of the two links to a worker process. A connection is a FIFO queue through both kernels, so
+// only a second one lets assured calls pass the uploads and the output of best-effort ones.
 type linkName struct {
 	address string
 	bulk    bool
+}
+
+// needsBulkLink is false for a small unary request, which shares the packets of the assured ones.
+func (r *Request) needsBulkLink() bool {
+	return r.Status.Class == protocol.BestEffort &&
+		(r.Attempt.Stream || r.phase == phaseFetching || len(r.Body) >= protocol.LargeBodyBytes)
 }
 
 // Link is one connection to a worker process, shared by the workers that it
@@ -47,6 +55,9 @@ type Link struct {
 	probedCall uint64
 }
 
+// IsBulk is protocol.LinkOptions.IsBulk.
+func (l *Link) IsBulk() bool { return l.name.bulk }
+
 func (l *Link) resetSilence(uptime time.Duration) {
 	l.silentSince = uptime
 	l.pingedAt = 0
@@ -60,6 +71,7 @@ type linkPool struct {
 	// all also has the links that have closed since the last removeClosed.
 	all       []*Link
 	byName    map[linkName]*Link
+	bulkCount int // in byName
 	dialCount uint64
 }
 
@@ -68,10 +80,14 @@ func newLinkPool(output Output, maxCount int) linkPool {
 }
 
 // acquire returns the link with that name, dialing if there is none.
-// It returns nil if the pool is full and no link is idle.
+// It returns nil if the pool is full and no link is idle. At most half of maxCount are bulk links.
+// Beyond that, their calls use the other link.
 func (p *linkPool) acquire(name linkName, now, uptime time.Duration) *Link {
 	if link := p.byName[name]; link != nil {
 		return link
+	}
+	if name.bulk && p.bulkCount >= p.maxCount/2 {
+		return p.acquire(linkName{address: name.address}, now, uptime)
 	}
 	if len(p.byName) >= p.maxCount && !p.closeIdlest() {
 		return nil
@@ -79,6 +95,9 @@ func (p *linkPool) acquire(name linkName, now, uptime time.Duration) *Link {
 	link := &Link{Address: name.address, name: name, usedAt: now, silentSince: uptime}
 	p.all = append(p.all, link)
 	p.byName[name] = link
+	if name.bulk {
+		p.bulkCount++
+	}
 	p.dialCount++
 	p.output.DialWorker(link)
 	return link
@@ -103,6 +122,9 @@ func (p *linkPool) close(link *Link) {
 		link.connected = false
 		link.closed = true
 		delete(p.byName, link.name)
+		if link.name.bulk {
+			p.bulkCount--
+		}
 		p.output.CloseWorker(link)
 	}
 }
@@ -119,8 +141,10 @@ func (w *WorkerClient) predial() {
 		w.predialAddresses = listAddresses(w.catalog.Workers, w.config.MaxPredialedWorkers)
 	}
 	for _, address := range w.predialAddresses {
-		if len(w.links.byName) < w.links.maxCount {
-			w.links.acquire(linkName{address: address}, w.now, w.uptime)
+		for _, isBulk := range [...]bool{false, true} {
+			if len(w.links.byName) < w.links.maxCount {
+				w.links.acquire(linkName{address, isBulk}, w.now, w.uptime)
+			}
 		}
 	}
 }

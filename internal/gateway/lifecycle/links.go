@@ -23,6 +23,9 @@ func (w *WorkerClient) HandleWorkerConnect(now time.Duration, link *Link) {
 	link.roundTrip = (w.uptime - link.silentSince) / dialRoundTrips
 	w.recordFrame(now, link)
 	link.connected = !link.closed
+	if link.connected && link.name.bulk {
+		w.output.SendToWorker(link, protocol.FrameLinkOptions, &protocol.LinkOptions{IsBulk: true})
+	}
 	for _, request := range link.calls {
 		w.writeCall(request)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
@@ -19,15 +20,59 @@ func TestOnlyASmallFleetIsDialedInAdvance(t *testing.T) {
 	h.config.MaxPredialedWorkers = 2
 	h.publish(catalog.Change{Workers: []catalog.Worker{newWorker(1, "worker-a")}})
 	h.runFor(predialInterval + 2*linkTickInterval)
-	require.Len(t, h.dialed, 2)
+	require.Len(t, h.dialed, 4)
 	h.Workers.HandleWorkerConnect(h.time, h.dialed[0])
-	h.Workers.HandleWorkerDisconnect(h.time, h.dialed[1])
+	h.Workers.HandleWorkerDisconnect(h.time, h.dialed[2])
 	h.assign(h.submit(newRequest(assuredTenant)), 1, 1)
 	require.Len(t, h.dispatches, 1)
 
 	h.runFor(predialInterval + 2*linkTickInterval)
-	require.Len(t, h.dialed, 3)
-	require.Equal(t, "worker-b", h.dialed[2].Address)
+	require.Len(t, h.dialed, 5)
+	require.Equal(t, "worker-b", h.dialed[4].Address)
+}
+
+func TestOnlyBestEffortStreamsAndLargeBodiesUseTheBulkLink(t *testing.T) {
+	for name, test := range map[string]struct {
+		tenant              protocol.TenantID
+		isStream            bool
+		bodyBytes, maxLinks int
+		isBulkExpected      bool
+	}{
+		"assured stream":         {assuredTenant, true, 1 << 20, 2, false},
+		"small unary request":    {bestEffortTenant, false, protocol.LargeBodyBytes - 1, 2, false},
+		"large unary request":    {bestEffortTenant, false, protocol.LargeBodyBytes, 2, true},
+		"best-effort stream":     {bestEffortTenant, true, 1, 2, true},
+		"no room for bulk links": {bestEffortTenant, true, 1, 1, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, request := newHarness(t, 1, RouteDirect), newRequest(test.tenant)
+			h.Workers.links.maxCount = test.maxLinks
+			request.Attempt.Stream, request.Body = test.isStream, make([]byte, test.bodyBytes)
+			var options protocol.LinkOptions
+			h.handleWorkerFrame = func(frame protocol.Frame, message codec.Codable) {
+				if frame == protocol.FrameLinkOptions {
+					options = *message.(*protocol.LinkOptions)
+				}
+			}
+			require.Equal(t, test.isBulkExpected, h.startRunning(request).IsBulk())
+			require.Equal(t, test.isBulkExpected, options.IsBulk)
+		})
+	}
+}
+
+func TestOutputBacklogShedsOnlyBestEffortStreams(t *testing.T) {
+	h := newHarness(t, 1, RouteDirect)
+	submitRequest := func(tenant protocol.TenantID, isStream bool) (isShed bool) {
+		request := newRequest(tenant)
+		request.Attempt.Stream, request.Attempt.GeneratedID = isStream, true
+		return h.submit(request).EndReason == EndShed
+	}
+	h.SetOutputDelay(MaxOutputDelay + 1)
+	require.True(t, submitRequest(bestEffortTenant, true))
+	require.False(t, submitRequest(assuredTenant, true))
+	require.False(t, submitRequest(bestEffortTenant, false))
+	h.SetOutputDelay(0)
+	require.False(t, submitRequest(bestEffortTenant, true))
 }
 
 func TestSilentLinkIsLeftWithinADeadline(t *testing.T) {
@@ -68,7 +113,7 @@ func TestSuspectedLinkWithoutCallsIsClosed(t *testing.T) {
 func TestExplainedSilenceIsNotReportedEarly(t *testing.T) {
 	for name, start := range map[string]func(*harness, *Request){
 		"large body": func(h *harness, request *Request) {
-			request.Body = make([]byte, bulkBytes)
+			request.Body = make([]byte, protocol.BodyBlockBytes)
 			h.startRunning(request)
 		},
 		"distant worker": func(h *harness, request *Request) {

@@ -115,7 +115,7 @@ func (m *Machine) classifyAttempt(request *Request) (isShed bool) {
 func (m *Machine) getAttemptLimit(request *Request) int {
 	s := request.session
 	switch {
-	case request.InputAge >= m.config.DecisionTimeout:
+	case request.InputAge >= m.config.DecisionTimeout, request.Attempt.Stream && m.outputDelay > MaxOutputDelay:
 		return 0
 	case m.isSaturated() && s.attemptQuota.countByTenant[request.Attempt.Tenant] > 0:
 		return 0

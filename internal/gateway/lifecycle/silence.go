@@ -38,7 +38,7 @@ func (w *WorkerClient) getOwnDelay() (delay time.Duration) {
 // getTimeout returns the time to wait for a frame, at most limit. A large body may cause packet loss.
 func (l *Link) getTimeout(ownDelay, limit time.Duration) time.Duration {
 	if l.confirmedCall >= l.dispatchedCall && len(l.uploads.window.pending) == 0 ||
-		slices.ContainsFunc(l.calls, func(r *Request) bool { return len(r.Body) >= bulkBytes }) {
+		slices.ContainsFunc(l.calls, func(r *Request) bool { return len(r.Body) >= protocol.BodyBlockBytes }) {
 		return limit
 	}
 	return min(max(linkTimeoutRoundTrips*max(ownDelay, l.roundTrip), minLinkTimeout), limit)

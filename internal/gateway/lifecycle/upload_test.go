@@ -94,6 +94,7 @@ func (l *limitedLink) receiveFrame(frame protocol.Frame, payload []byte) {
 		var detach protocol.Detach
 		require.NoError(l.t, codec.Decode(payload, &detach))
 		delete(l.partial, detach.Handle)
+	case protocol.FrameLinkOptions:
 	default:
 		l.Workers.HandleWorkerPong(l.time, l.link)
 	}

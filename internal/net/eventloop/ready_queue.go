@@ -15,6 +15,8 @@ const (
 	// PriorityPeer input is always handled in the next round, so work that was accepted finishes
 	// however much new work waits. It is a new socket's priority.
 	PriorityPeer Priority = iota
+	// PriorityBulk is for a peer's best-effort transfers. It gets socketsPerRound, which share bulkBudgetBytes.
+	PriorityBulk
 	// PriorityPreferred, PriorityNormal and PriorityLow each get socketsPerRound, so a backlog in one
 	// does not delay the others.
 	PriorityPreferred
@@ -86,8 +88,9 @@ func (r *readyQueues) take(ready []*Socket) (_ []*Socket, hasBacklog bool) {
 		if Priority(priority) == PriorityBackground && r.isPreferredDelayed.Load() {
 			taken = taken[:min(len(taken), minBackgroundSocketsPerRound*runtime.GOMAXPROCS(0))]
 		}
+		readBudget := getReadBudget(Priority(priority), len(taken))
 		for _, socket := range taken {
-			socket.isQueued, ready = false, append(ready, socket)
+			socket.isQueued, socket.roundBudget, ready = false, readBudget, append(ready, socket)
 		}
 		r.heads[priority] += len(taken)
 		if 2*r.heads[priority] >= len(queue) {

@@ -50,7 +50,7 @@ func TestBackgroundYieldsOnlyToADelayedPreferredBacklog(t *testing.T) {
 		}
 		return counts
 	}
-	expected := [priorityCount]int{0, roundSize, roundSize, roundSize, roundSize}
+	expected := [priorityCount]int{PriorityPreferred: roundSize, roundSize, roundSize, roundSize}
 	require.Equal(t, expected, takeRound(roundSize, 0), "no backlog")
 	require.Equal(t, expected, takeRound(roundSize+1, time.Hour), "recent input")
 	require.False(t, loop.IsPreferredDelayed())
@@ -60,4 +60,24 @@ func TestBackgroundYieldsOnlyToADelayedPreferredBacklog(t *testing.T) {
 	require.True(t, loop.IsPreferredDelayed())
 	_, hasBacklog := loop.waiting.take(nil)
 	require.False(t, hasBacklog || loop.IsPreferredDelayed())
+}
+
+func TestBulkSocketsShareOneReadBudget(t *testing.T) {
+	for _, socketCount := range []int{1, 5, 10_000} {
+		var waiting readyQueues
+		for range socketCount {
+			socket := new(Socket)
+			socket.SetPriority(PriorityBulk)
+			waiting.add(socket, 0)
+		}
+		waiting.add(new(Socket), 0)
+		ready, _ := waiting.take(nil)
+		require.Equal(t, readBudgetBytes, ready[0].roundBudget, "the socket with PriorityPeer")
+		budgetBytes := 0
+		for _, socket := range ready[1:] {
+			require.GreaterOrEqual(t, socket.roundBudget, bulkBudgetBytes/socketsPerRound)
+			budgetBytes += socket.roundBudget
+		}
+		require.LessOrEqual(t, budgetBytes, bulkBudgetBytes*runtime.GOMAXPROCS(0))
+	}
 }

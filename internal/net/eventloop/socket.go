@@ -5,14 +5,27 @@ import (
 	"io"
 	"net"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 )
 
-// readBudgetBytes is the input of one socket in one round, so that a large transfer does not delay the others.
-const readBudgetBytes = 256 << 10
+const (
+	// readBudgetBytes is the input of one socket in one round, so that a large transfer does not delay the others.
+	readBudgetBytes = 256 << 10
+	// bulkBudgetBytes, for each processor, is the input of all PriorityBulk sockets in one round: about a millisecond.
+	bulkBudgetBytes = 1 << 20
+)
+
+// getReadBudget returns the input of each of a round's socketCount sockets of one priority.
+func getReadBudget(priority Priority, socketCount int) int {
+	if priority != PriorityBulk || socketCount*readBudgetBytes <= bulkBudgetBytes {
+		return readBudgetBytes
+	}
+	return min(bulkBudgetBytes*runtime.GOMAXPROCS(0)/socketCount, readBudgetBytes)
+}
 
 // ErrWouldBlock is the result of a Read inside a Serve handler when no input is left for this round.
 // It is a temporary net.Error, so crypto/tls keeps a partial record and stays usable.
@@ -37,6 +50,7 @@ type Socket struct {
 	inputNotBefore atomic.Int64
 	isQueued       bool // in Loop.waiting
 	weight         int  // see SetWeight
+	roundBudget    int  // the readBudget at the start of the next handler call
 
 	handlerMutex sync.Mutex // held during a handler call; protects the fields below
 	handler      func() bool
@@ -171,7 +185,7 @@ func (s *Socket) handleInput() {
 	if s.handler == nil {
 		s.reader.notify()
 	} else {
-		s.readBudget = readBudgetBytes
+		s.readBudget = s.roundBudget
 		if s.handler() {
 			s.handler = nil
 			s.stopServing()

@@ -39,6 +39,7 @@ const (
 	FrameGuardList       // GuardList: from a guard to a worker, at first and after each change
 	FrameBodyBlock       // BodyBlock
 	FrameBodyAck         // empty: the answer to a BodyBlock
+	FrameLinkOptions     // LinkOptions
 	// FrameGatewayRegistration goes from a gateway to any guard, which relays it to the control leader.
 	FrameGatewayRegistration
 	FrameRelayed         // routing.RelayedFrame: between two guards, through a third

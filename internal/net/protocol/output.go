@@ -176,3 +176,12 @@ func (s *StorageFull) Code(c *codec.Coder) {
 	codec.String(c, &s.Model)
 	codec.SliceFunc(c, &s.Tenants, codec.Uint[TenantID])
 }
+
+// LinkOptions (gateway to worker) applies to the connection that carries it, until the next one.
+type LinkOptions struct {
+	// IsBulk says that the connection carries only best-effort calls. Both sides serve it after the others.
+	IsBulk bool
+}
+
+// Code implements codec.Codable.
+func (o *LinkOptions) Code(c *codec.Coder) { codec.Flags(c, &o.IsBulk) }

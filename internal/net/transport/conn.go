@@ -138,6 +138,9 @@ func (c *Conn) Serve(handle func(protocol.Frame, []byte) error) (err error) {
 // SetUrgent is eventloop.Socket.SetUrgent. The connection's Endpoint must have a Loop.
 func (c *Conn) SetUrgent() { c.socket.Conn.(*eventloop.Socket).SetUrgent() }
 
+// SetBulk gives the connection's input eventloop.PriorityBulk. The connection's Endpoint must have a Loop.
+func (c *Conn) SetBulk() { c.socket.Conn.(*eventloop.Socket).SetPriority(eventloop.PriorityBulk) }
+
 // Raw is an encoded payload, for relaying a frame.
 type Raw []byte
 

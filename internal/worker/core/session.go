@@ -31,6 +31,8 @@ type Sender interface {
 type Session struct {
 	// GetBacklog, unless nil, returns the count of bytes that were sent and have not left the process.
 	GetBacklog func() int
+	// Options are the gateway's latest.
+	Options protocol.LinkOptions
 
 	sender Sender // nil once closed
 	// Incoming messages are decoded here, because codec.Decode would allocate for each.
@@ -141,6 +143,8 @@ func (h *Host) HandleGatewayFrame(now protocol.Time, session *Session, frame pro
 			return err
 		}
 		h.HandleAcks(now, session, &acks)
+	case protocol.FrameLinkOptions:
+		return codec.Decode(payload, &session.Options)
 	case protocol.FramePing:
 		session.send(protocol.FramePong, emptyPayload{})
 	case protocol.FramePong:
