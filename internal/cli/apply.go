@@ -104,6 +104,7 @@ func printApplyResult(output io.Writer, result *admin.ApplyResult, dryRun bool) 
 		)
 	}
 	fmt.Fprintln(output, summary)
+	fmt.Fprintln(output, formatZoneVerdict(&result.ZoneReport))
 }
 
 func formatChange(change admin.Change) string {

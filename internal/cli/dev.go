@@ -53,6 +53,7 @@ same ports, keys and history, and each omitted size keeps its previous value.`,
 	)
 	addCount(&options.Guards, "guards", devcluster.DefaultGuards, "guard processes")
 	addCount(&options.Shards, "shards", devcluster.DefaultShards, "shards")
+	addCount(&options.Zones, "zones", "none", "zones a, b, ..., to which each role's processes are assigned in turn")
 	addCount(&options.Gateways, "gateways", devcluster.DefaultGateways, "gateway processes")
 	addCount(&options.Learners, "learners", devcluster.DefaultLearners, "learner processes")
 	addCount(&options.Workers, "workers", devcluster.DefaultWorkers, "workers")

@@ -3,71 +3,77 @@ package cli
 import (
 	"context"
 	"fmt"
-	"slices"
-	"time"
+	"strings"
 
 	"github.com/spf13/cobra"
 
-	"github.com/floorguard/floorguard/internal/base/wait"
 	"github.com/floorguard/floorguard/internal/guard/admin"
 )
 
-const drainPollInterval = 250 * time.Millisecond
+// maxListedNames is the count of workers beyond which a drain prints only that count.
+const maxListedNames = 8
 
 func newDrainCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "drain NAME",
-		Short: "Withdraw a worker's capacity",
-		Long: `Withdraw a worker's capacity and give it no new tickets. Its open tickets finish. The command
-refuses to cause a shortfall without --force.`,
-		Example: "  floorguard worker drain gpu-17 --wait --timeout 10m",
-		Args:    cobra.ExactArgs(1),
+		Use:   "drain [NAME|PATTERN]...",
+		Short: "Withdraw workers' capacity",
+		Long: `Withdraw the capacity of the selected workers, all or none, and give them no new tickets. Their open
+tickets finish. Without --force, the command refuses to cause a shortfall or to violate survive: zone.`,
+		Example: "  floorguard worker drain gpu-17 --wait --timeout 10m\n  floorguard worker drain 'old-*' --zone a",
 	}
-	force := command.Flags().Bool("force", false, "drain even if the remaining capacity is below the sum of floors")
-	wait := command.Flags().Bool("wait", false, "return only once the worker has no open tickets")
+	request := addWorkerSelector(command)
+	request.Drained = true
+	command.Flags().BoolVar(&request.Force, "force", false, "drain even if the floors need the workers")
+	wait := command.Flags().Bool("wait", false, "return only once the workers have no open tickets")
 	setAdminRun(command, admin.DefaultTimeout, func(ctx context.Context, client *admin.Client, arguments []string) error {
-		if err := client.SetWorkerDrained(ctx, arguments[0], true, *force); err != nil {
+		request.Names = arguments
+		names, err := client.SetWorkersDrained(ctx, *request)
+		if err != nil {
 			return err
 		}
 		if *wait {
-			if err := waitUntilWorkerIdle(ctx, client, arguments[0]); err != nil {
-				return err
+			if err := client.WaitUntilWorkersIdle(ctx, names); err != nil {
+				return fmt.Errorf("drained %s, but tickets may still be open: %w", describeWorkers(names), err)
 			}
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Drained %s.\n", arguments[0])
+		fmt.Fprintf(command.OutOrStdout(), "Drained %s.\n", describeWorkers(names))
 		return nil
 	})
 	return command
-}
-
-// waitUntilWorkerIdle trusts a count of tickets only if the leader of every shard has reported it.
-func waitUntilWorkerIdle(ctx context.Context, client *admin.Client, name string) error {
-	for {
-		if !wait.Sleep(ctx, drainPollInterval) {
-			return fmt.Errorf("%s is drained, but may still have open tickets: %w", name, context.Cause(ctx))
-		}
-		status, err := client.GetStatus(ctx)
-		if err == nil && !status.Stale && !slices.ContainsFunc(status.Workers, func(worker admin.WorkerStatus) bool {
-			return worker.Name == name && (worker.Assigned > 0 || worker.AssignedIncomplete)
-		}) {
-			return nil
-		}
-	}
 }
 
 func newUndrainCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "undrain NAME",
-		Short:   "Restore a drained worker's capacity",
-		Example: "  floorguard worker undrain gpu-17",
-		Args:    cobra.ExactArgs(1),
+		Use:     "undrain [NAME|PATTERN]...",
+		Short:   "Restore drained workers' capacity",
+		Example: "  floorguard worker undrain gpu-17\n  floorguard worker undrain --zone a",
 	}
+	request := addWorkerSelector(command)
 	setAdminRun(command, admin.DefaultTimeout, func(ctx context.Context, client *admin.Client, arguments []string) error {
-		if err := client.SetWorkerDrained(ctx, arguments[0], false, false); err != nil {
-			return err
+		request.Names = arguments
+		names, err := client.SetWorkersDrained(ctx, *request)
+		if err == nil {
+			fmt.Fprintf(command.OutOrStdout(), "Undrained %s.\n", describeWorkers(names))
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Undrained %s.\n", arguments[0])
-		return nil
+		return err
 	})
 	return command
+}
+
+func addWorkerSelector(command *cobra.Command) *admin.DrainRequest {
+	request := new(admin.DrainRequest)
+	command.Args = cobra.ArbitraryArgs
+	command.Flags().StringVar(&request.Zone, "zone", "", "select only the workers in this `zone`")
+	command.Flags().StringVar(&request.Model, "model", "", "select only the workers of this `model`")
+	for _, name := range []string{"zone", "model"} { // On a worker's machine, their variables configure that worker.
+		command.Flags().Lookup(name).Annotations = map[string][]string{noVariableAnnotation: nil}
+	}
+	return request
+}
+
+func describeWorkers(names []string) string {
+	if len(names) == 0 || len(names) > maxListedNames {
+		return fmt.Sprintf("%d workers", len(names))
+	}
+	return escapeControlCharacters(strings.Join(names, ", "))
 }

@@ -74,7 +74,8 @@ func newMemberAddCommand() *cobra.Command {
 credentials from 'cert issue', an empty --data-dir and --peers. It joins one group at a time, and
 votes only once it has the log, the request IDs and the audit history. If the command is interrupted, run it again.
 
-The admin port defaults to PORT+1. For a guard that is already a member, NAME alone is enough.`,
+The admin port defaults to PORT+1. For a guard that is already a member, NAME alone is enough,
+and its addresses with zone=ZONE set its zone.`,
 		Example: `  floorguard member add guard-4=guard-4.internal:7000,zone=a
   floorguard member add guard-5=guard-5.internal:7000 --groups none
   floorguard member add guard-5 --groups shard-1`,

@@ -52,7 +52,7 @@ tenant's contracted floor whatever a learned scheduler proposes and while machin
 
 Every flag can also be set as an environment variable (--data-dir is FLOORGUARD_DATA_DIR)
 or in the YAML file given by --config. A flag overrides a variable, which overrides the file.
-The exception is the --cluster of bench, which no variable sets.`,
+No variable sets the --cluster of bench, or the --zone and --model of a drain.`,
 		Example:       "  floorguard dev\n  floorguard bench --scenario scenarios/quickstart.yaml",
 		Version:       getVersion(),
 		SilenceUsage:  true,

@@ -33,7 +33,8 @@ the last known state, marked stale.`,
 	}
 	asJSON := command.Flags().Bool("json", false, "print JSON")
 	check := command.Flags().Bool("check", false,
-		"exit with status 1 on a missed floor or deadline, a shortfall, lost redundancy, no gateway or a stale answer")
+		"exit with status 1 on a missed floor or deadline, a shortfall, lost redundancy, a zone whose loss is not "+
+			"survived, no gateway or a stale answer")
 	ignoreContracts := command.Flags().Bool("ignore-contracts", false,
 		"with --check, pass despite missed floors and deadlines, as between the steps of a restart")
 	all := command.Flags().
@@ -87,7 +88,7 @@ func printStatus(output io.Writer, status *admin.Status, listAll bool) error {
 		len(status.Tenants),
 		joinReason(status.Learner.Mode, status.Learner.Reason),
 	)
-
+	fmt.Fprintln(output, formatZoneVerdict(&status.ZoneReport))
 	for _, model := range status.Models {
 		if model.Lending != "" {
 			fmt.Fprintf(output, "Model %q: %s\n", model.Name, model.Lending)
@@ -140,24 +141,10 @@ func printStatus(output io.Writer, status *admin.Status, listAll bool) error {
 				strings.Join(replicas, ", "),
 			}
 		}),
-		printSection(
-			output,
-			"MODEL,WORKERS,CAPACITY/S,FLOORS/S,RESERVED/S,HEADROOM/S,SHORTFALL/S",
-			status.Models,
-			func(model admin.ModelStatus) []any {
-				return []any{
-					model.Name,
-					model.LiveWorkers,
-					model.LiveCapacityRPS,
-					model.FloorSumRPS,
-					model.ReservedRPS,
-					model.HeadroomRPS,
-					model.ShortfallRPS,
-				}
-			},
-		),
+		printSection(output, modelColumns, status.Models, listModelCells),
+		printZones(output, status.Zones),
 		printSection(output, contractColumns, contracts, listContractCells),
-		printSection(output, "WORKER,MODEL,ASSIGNED,SLOTS,CAPACITY/S,STATE", workers, func(worker admin.WorkerStatus) []any {
+		printSection(output, workerColumns, workers, func(worker admin.WorkerStatus) []any {
 			assigned := fmt.Sprint(worker.Assigned)
 			if worker.AssignedIncomplete {
 				assigned += "?"
@@ -165,6 +152,7 @@ func printStatus(output io.Writer, status *admin.Status, listAll bool) error {
 			return []any{
 				worker.Name,
 				worker.Model,
+				worker.Zone,
 				assigned,
 				worker.Slots,
 				worker.CapacityRPS,
@@ -190,6 +178,22 @@ func printStatus(output io.Writer, status *admin.Status, listAll bool) error {
 		fmt.Fprintf(output, "\n%d live gateways are omitted; --all lists them.\n", omitted)
 	}
 	return err
+}
+
+const workerColumns = "WORKER,MODEL,ZONE,ASSIGNED,SLOTS,CAPACITY/S,STATE"
+
+const modelColumns = "MODEL,WORKERS,CAPACITY/S,FLOORS/S,RESERVED/S,HEADROOM/S,SHORTFALL/S"
+
+func listModelCells(model admin.ModelStatus) []any {
+	return []any{
+		model.Name,
+		model.LiveWorkers,
+		model.LiveCapacityRPS,
+		model.FloorSumRPS,
+		model.ReservedRPS,
+		model.HeadroomRPS,
+		model.ShortfallRPS,
+	}
 }
 
 const contractColumns = "CONTRACT,FLOOR/S,RESERVED/S,DEADLINE,OFFERED/S,ASSURED/S,FLOOR_MISSED/MIN," +

@@ -41,6 +41,7 @@ func newWorkerCommand() *cobra.Command {
 	)
 	flags.StringSliceVar(&config.Guards, "guards", nil, "guard `addresses`, separated by commas (required)")
 	flags.StringVar(&config.Model, "model", "", "`name` of the model that the worker serves (required)")
+	flags.StringVar(&config.Zone, "zone", "", "`name` of the failure domain, as in the guards' zone= (default: unknown)")
 	flags.Uint32Var(&config.Slots, "slots", 0, "maximum requests that run at once (required)")
 	flags.Uint32Var(
 		&config.CapacityRPS,

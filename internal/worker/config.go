@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"time"
+	"unicode/utf8"
 
 	"github.com/floorguard/floorguard/internal/net/eventloop"
 	"github.com/floorguard/floorguard/internal/net/ops"
@@ -92,6 +93,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("worker name %q must have 1 to %d bytes", longest, protocol.MaxNameBytes)
 	case c.Model == "" || len(c.Model) > protocol.MaxNameBytes:
 		return fmt.Errorf("--model is required and must have at most %d bytes", protocol.MaxNameBytes)
+	case len(c.Zone) > protocol.MaxNameBytes || !utf8.ValidString(c.Zone):
+		return fmt.Errorf("--zone must be UTF-8 of at most %d bytes", protocol.MaxNameBytes)
 	case c.Slots < 1 || c.Slots > protocol.MaxWorkerSlots:
 		return fmt.Errorf("--slots is %d, expected 1 to %d", c.Slots, protocol.MaxWorkerSlots)
 	case c.CapacityRPS < 1 || c.CapacityRPS > protocol.MaxWorkerCapacityRPS:

@@ -69,7 +69,7 @@ func TestKeylessRequestsOfLostGatewaysAreCredited(t *testing.T) {
 
 func TestShortScenarios(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"two-shards", "partial-partitions", "guard-processes", "guard-disks", "third-lost", "gateways", "clocks-of-a-majority"} {
+	for _, name := range []string{"two-shards", "partial-partitions", "guard-processes", "guard-disks", "third-lost", "zone-lost", "gateways", "clocks-of-a-majority"} {
 		t.Run(name, func(t *testing.T) { runScenario(t, name) })
 	}
 }

@@ -43,6 +43,7 @@ type Node struct {
 	Name string   `json:"name"`
 	Role pki.Role `json:"role"`
 	PID  int      `json:"pid,omitempty"`
+	Zone string   `json:"zone,omitempty"`
 	// Argv restarts the node, from any working directory.
 	Argv []string `json:"argv,omitempty"`
 	// Address is the host and port of --listen.

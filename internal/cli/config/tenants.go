@@ -30,6 +30,8 @@ type Settings struct {
 	RequestIDRetention time.Duration `yaml:"request_id_retention,omitempty" json:"request_id_retention_ns,omitempty"`
 	// ResultStore is a URL, or catalog.LocalResultStore.
 	ResultStore string `yaml:"result_store,omitempty" json:"result_store,omitempty"`
+	// Survive is the name of a catalog.Survival.
+	Survive string `yaml:"survive,omitempty" json:"survive,omitempty"`
 }
 
 // Tenant is one customer. Without contracts, all of its traffic is best-effort.
@@ -132,6 +134,9 @@ func (f *TenantsFile) validate(document *Document) error {
 	}
 	if err := f.validateModels(document); err != nil {
 		return err
+	}
+	if _, err := catalog.ParseSurvival(f.Settings.Survive); err != nil {
+		return document.Errorf([]any{"settings", "survive"}, "%w", err)
 	}
 	firstIndexes := make(map[string]int, len(f.Tenants))
 	for index, tenant := range f.Tenants {

@@ -31,6 +31,7 @@ type ApplyResult struct {
 	EffectiveWindow int64 `json:"effective_window"`
 	// Time is the cluster time of the change.
 	Time time.Time `json:"time"`
+	ZoneReport
 }
 
 // GetEffectiveDelay returns the time from the change until its contracts are in force.
@@ -101,11 +102,6 @@ func GenerateSecret(kind KeyKind) string {
 func formatSecretHash(secret string) string {
 	hash := catalog.HashSecret([]byte(secret))
 	return hex.EncodeToString(hash[:])
-}
-
-type drainRequest struct {
-	Drained bool `json:"drained"`
-	Force   bool `json:"force,omitempty"`
 }
 
 // Member is a guard process.

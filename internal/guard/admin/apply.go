@@ -43,6 +43,7 @@ func (s *server) applyTenants(ctx context.Context, r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	command = enforceSurvival(command)
 	var before, after *catalog.Catalog
 	if body.DryRun {
 		before = s.node.GetCatalog()
@@ -53,13 +54,33 @@ func (s *server) applyTenants(ctx context.Context, r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	result := s.buildApplyResult(ctx, r, body, before, after)
+	for _, zone := range result.Zones {
+		if zone.GetVerdict() == VerdictNo {
+			result.Warnings = append(result.Warnings, zone.Reasons...)
+		}
+	}
+	return result, nil
+}
+
+func (s *server) buildApplyResult(
+	ctx context.Context,
+	r *request,
+	body ApplyRequest,
+	before, after *catalog.Catalog,
+) ApplyResult {
 	return ApplyResult{Changes: listChanges(before, after), Warnings: listWarnings(body, after),
-		EffectiveWindow: int64(after.Plans.GetLatest().From), Time: after.Time.UTC()}, nil
+		EffectiveWindow: int64(after.Plans.GetLatest().From), Time: after.Time.UTC(),
+		ZoneReport: s.reportZones(ctx, r, after)}
 }
 
 func buildApplyCommand(body ApplyRequest, gateways []guard.GatewayContact) (control.Command, error) {
 	if body.Prune && body.Tenants == nil {
 		return nil, errors.New(`prune needs a "tenants" list; write "tenants: []" to delete every tenant`)
+	}
+	survival, err := catalog.ParseSurvival(body.Settings.Survive)
+	if err != nil {
+		return nil, err
 	}
 	specs := make([]control.TenantSpec, len(body.Tenants))
 	for index, tenant := range body.Tenants {
@@ -91,6 +112,7 @@ func buildApplyCommand(body ApplyRequest, gateways []guard.GatewayContact) (cont
 				return err
 			}
 		}
+		change.Survival = survival
 		if err := current.ReplaceResultStore(body.Settings.ResultStore, change); err != nil {
 			return err
 		}
@@ -178,6 +200,7 @@ func listSettingsFields(current *catalog.Catalog) []field {
 		{"queue_timeout", settings.QueueTimeout.String()},
 		{"request_id_retention", settings.RequestIDRetention.String()},
 		{"result_store", current.GetResultStore()},
+		{"survive", current.Survival.String()},
 	}
 }
 

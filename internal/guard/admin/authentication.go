@@ -14,6 +14,9 @@ import (
 // statusPaths are served from a stale catalog to a client whose certificate needs no catalog to be checked.
 var statusPaths = []string{"/v1/status", "/v1/activity", "/v1/node"}
 
+// previewPaths accept a read-only token in a POST request. routeApply refuses one that would change something.
+var previewPaths = []string{applyPath, planPath}
+
 var (
 	errInvalidToken  = &Error{http.StatusUnauthorized, "the admin token is missing, unknown or revoked"}
 	errReadOnlyToken = &Error{http.StatusForbidden, "the admin token is read-only"}
@@ -55,7 +58,7 @@ func (s *server) authenticate(r *http.Request) (*request, error) {
 		return nil, errTokensSuspended
 	case key == nil || key.Tenant != 0:
 		return nil, errInvalidToken
-	case key.ReadOnly && r.Method != http.MethodGet && r.URL.Path != applyPath: // routeApply checks that path.
+	case key.ReadOnly && r.Method != http.MethodGet && !slices.Contains(previewPaths, r.URL.Path):
 		return nil, errReadOnlyToken
 	}
 	return &request{Request: r, token: token, actor: key.ID, isReadOnly: key.ReadOnly}, nil

@@ -238,18 +238,6 @@ func (c *Client) RevokeKey(ctx context.Context, kind KeyKind, id uint64) error {
 	return c.sendWithRetries(ctx, apiCall{method: http.MethodDelete, path: fmt.Sprintf("/v1/%s/%d", kind, id)})
 }
 
-// SetWorkerDrained withdraws or restores a worker's capacity. Without force it refuses to cause a shortfall.
-func (c *Client) SetWorkerDrained(ctx context.Context, name string, drained, force bool) error {
-	return c.sendWithRetries(
-		ctx,
-		apiCall{
-			method: http.MethodPut,
-			path:   "/v1/workers/" + url.PathEscape(name) + "/drain",
-			body:   drainRequest{drained, force},
-		},
-	)
-}
-
 // AddMember adds a guard, or adds an existing one to more groups. It returns once the member has
 // caught up and votes in each of them.
 func (c *Client) AddMember(ctx context.Context, member Member) (*Member, error) {

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -175,12 +176,14 @@ func (s *server) addMember(ctx context.Context, r *request) (any, error) {
 	return convertMember(current, *current.GetMember(id)), nil
 }
 
-// registerMember adds the member to the catalog. For an existing member, the addresses may be empty.
+// registerMember adds the member to the catalog. For an existing member, the addresses may be empty,
+// and a zone replaces its own.
 func registerMember(member Member) control.Command {
 	return func(current *catalog.Catalog, change *catalog.Change) error {
 		if existing := current.FindMember(member.Name); existing != nil &&
 			(member.Address == "" || member.Address == existing.Address && member.AdminAddress == existing.AdminAddress) {
-			return nil
+			setZone := func(updated *catalog.Member) { updated.Zone = cmp.Or(member.Zone, updated.Zone) }
+			return updateMember(existing.ID, setZone)(current, change)
 		}
 		if err := member.Validate(); err != nil {
 			return err
@@ -250,6 +253,9 @@ func (s *server) removeMember(ctx context.Context, r *request) (any, error) {
 		if err := checkSurplusVoter(group, countVoters(current, group)); err != nil {
 			return nil, err
 		}
+	}
+	if err := checkRemovalSurvival(current, groups, member.ID); err != nil {
+		return nil, err
 	}
 	// Even a removal that changes nothing stops the earlier changes of the member.
 	start := updateMember(member.ID, func(member *catalog.Member) {

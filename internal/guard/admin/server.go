@@ -82,7 +82,9 @@ func (s *server) buildRoutes() http.Handler {
 		"GET /v1/activity":                  s.getActivity,
 		"GET /v1/node":                      s.getNodeReport,
 		"POST " + applyPath:                 s.routeApply,
-		"PUT /v1/workers/{name}/drain":      s.routeChange(s.setWorkerDrained),
+		"POST " + planPath:                  s.routeToControlLeader(s.planTenants),
+		"PUT /v1/workers/{name}/drain":      s.routeChange(s.setWorkersDrained),
+		"POST " + drainPath:                 s.routeChange(s.setWorkersDrained),
 		"POST " + retireGatewaysPath:        s.routeChange(s.retireGateways),
 		"POST /v1/members":                  s.routeChange(s.addMember),
 		"DELETE /v1/members/{name}":         s.routeChange(s.removeMember),
@@ -273,14 +275,4 @@ func (s *server) commitFencedCommand(
 		}
 		return command(current, change)
 	})
-}
-
-func (s *server) setWorkerDrained(ctx context.Context, r *request) (any, error) {
-	var body drainRequest
-	if err := r.decodeBody(&body); err != nil {
-		return nil, err
-	}
-	command := control.SetWorkerDrained(r.PathValue("name"), body.Drained, body.Force)
-	_, _, err := s.commitFencedCommand(ctx, r, fenceSingleCommand(r.fencingToken, command))
-	return nil, err
 }

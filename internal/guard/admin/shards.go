@@ -122,7 +122,11 @@ func (s *server) addShard(ctx context.Context, r *request) (any, error) {
 		if err != nil {
 			return err
 		}
-		return control.AddShard(id, replicas)(current, change)
+		group := groupVoters{group: id.Group()}
+		for _, replica := range replicas {
+			group.voters = append(group.voters, *current.GetMember(replica))
+		}
+		return cmp.Or(control.AddShard(id, replicas)(current, change), checkGroupSurvival(current, group))
 	})
 	if err != nil {
 		return nil, err

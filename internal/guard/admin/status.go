@@ -98,10 +98,14 @@ func buildStatus(
 	status.Restore = newRestoreStatus(current.Restore)
 	status.ClusterProblems = append(listProblems(status), listDiskProblems(current, reports[protocol.ControlGroup])...)
 	status.ClusterProblems = appendStoreProblem(status.ClusterProblems, current, reports[protocol.ControlGroup])
+	status.ZoneReport = buildZoneReport(current, reports, false)
+	zoneProblems, zoneWarnings := listZoneMessages(status.ZoneReport)
+	status.ClusterProblems = append(status.ClusterProblems, zoneProblems...)
 	status.Problems = append(slices.Clone(status.ClusterProblems), listContractProblems(status.Contracts)...)
 	status.Warnings = append([]string{}, slices.Concat(
 		listLoadWarnings(current, status.Shards),
 		listGroupWarnings(current, reports),
+		zoneWarnings,
 		listUnmergedShardWarnings(current),
 		listGatewayWarnings(silentGateways),
 		listLearnerWarnings(status.Learners),
@@ -128,18 +132,23 @@ func listModels(current *catalog.Catalog, isSummary bool) []ModelStatus {
 	}
 	models := []ModelStatus{}
 	for _, model := range current.Models {
-		models = append(models, ModelStatus{
-			Name:            model.Name,
-			LiveWorkers:     model.LiveWorkers,
-			LiveCapacityRPS: model.LiveCapacityRPS,
-			FloorSumRPS:     model.FloorSumRPS,
-			ReservedRPS:     model.ReservedRPS,
-			ShortfallRPS:    model.GetShortfallRPS(),
-			HeadroomRPS:     model.LiveCapacityRPS - min(model.LiveCapacityRPS, model.FloorSumRPS),
-			Lending:         lendings[model.ID],
-		})
+		status := convertModel(&model)
+		status.Lending = lendings[model.ID]
+		models = append(models, status)
 	}
 	return models
+}
+
+func convertModel(model *catalog.Model) ModelStatus {
+	return ModelStatus{
+		Name:            model.Name,
+		LiveWorkers:     model.LiveWorkers,
+		LiveCapacityRPS: model.LiveCapacityRPS,
+		FloorSumRPS:     model.FloorSumRPS,
+		ReservedRPS:     model.ReservedRPS,
+		ShortfallRPS:    model.GetShortfallRPS(),
+		HeadroomRPS:     model.LiveCapacityRPS - min(model.LiveCapacityRPS, model.FloorSumRPS),
+	}
 }
 
 func listDiskProblems(current *catalog.Catalog, controlReports []replicaReport) (problems []string) {
@@ -250,7 +259,7 @@ func listWorkers(current *catalog.Catalog, controlReports, shardReports []replic
 			continue
 		}
 		status := WorkerStatus{Name: worker.Name, Model: worker.Model, Address: worker.Address, Slots: worker.Slots,
-			CapacityRPS: worker.CapacityRPS, Assigned: assigned[worker.ID]}
+			Zone: worker.Zone, CapacityRPS: worker.CapacityRPS, Assigned: assigned[worker.ID]}
 		status.AssignedIncomplete = slices.ContainsFunc(shardReports, func(report replicaReport) bool {
 			_, isDrainKnown := slices.BinarySearch(report.DrainedWorkers, worker.ID)
 			return !report.HasCounts || worker.Drained && !isDrainKnown

@@ -30,6 +30,7 @@ type Status struct {
 	Placements []TenantPlacement `json:"placements"`
 	// Warnings describes what needs attention but fails no check, since no restart makes it worse.
 	Warnings []string `json:"warnings"`
+	ZoneReport
 }
 
 // GroupStatus describes one Raft group.
@@ -110,6 +111,7 @@ type NodeHealth struct {
 type WorkerStatus struct {
 	Name        string `json:"name"`
 	Model       string `json:"model"`
+	Zone        string `json:"zone,omitempty"`
 	Address     string `json:"address"`
 	Slots       uint32 `json:"slots"`
 	CapacityRPS uint32 `json:"capacity_rps"`

@@ -103,34 +103,6 @@ func SetSettings(settings catalog.Settings) Command {
 	}
 }
 
-// SetWorkerDrained withdraws or restores a worker's capacity. Without force, it refuses to cause a shortfall.
-func SetWorkerDrained(name string, drained, force bool) Command {
-	return func(current *catalog.Catalog, change *catalog.Change) error {
-		index := slices.IndexFunc(current.Workers, func(worker catalog.Worker) bool { return worker.Name == name })
-		if index < 0 || current.Workers[index].IsRetired(current.Elapsed) {
-			return fmt.Errorf("worker %q is not registered", name)
-		}
-		worker := current.Workers[index]
-		if drained && !force && worker.CountsAsCapacity() {
-			model := current.GetModel(worker.ModelID)
-			floorSum := model.GetFloorSum().Max(catalog.SumFloors(current.Plans.GetLatest().Contracts)[model.ID])
-			remaining := catalog.Rates{Requests: model.LiveCapacityRPS - uint64(worker.CapacityRPS), Tokens: model.LiveCapacityTokens - uint64(worker.CapacityTokens)}
-			if !floorSum.Fits(remaining) {
-				return fmt.Errorf(
-					"draining worker %q leaves model %q %v for floors of %v; use --force to accept the shortfall",
-					name,
-					model.Name,
-					remaining,
-					floorSum,
-				)
-			}
-		}
-		worker.Drained = drained
-		change.Workers = append(change.Workers, worker)
-		return nil
-	}
-}
-
 // PutMember adds a guard process (ID 0), or updates or removes one. It changes
 // only the catalog; the caller changes the Raft groups.
 func PutMember(member catalog.Member) Command {

@@ -23,6 +23,7 @@ type cluster struct {
 	leader   *control.Leader
 	now      protocol.Time
 	alive    []bool
+	zones    []string // by worker, or nil
 	interval time.Duration
 	// plantFault, if set, changes each change before it is committed.
 	plantFault    func(*catalog.Catalog, *catalog.Change)
@@ -49,10 +50,12 @@ func (c *cluster) step(command control.Command) error {
 	c.now = c.now.Add(c.interval)
 	for index, alive := range c.alive {
 		if name := "w" + strconv.Itoa(index); alive {
-			c.leader.HandleHeartbeats(
-				&protocol.Heartbeats{Workers: []protocol.Heartbeat{{Incarnation: protocol.Incarnation(index + 1), Register: true,
-					Registration: protocol.Registration{Name: name, Model: "sim", Address: name, Slots: 8, CapacityRPS: 100}}}},
-			)
+			heartbeat := protocol.Heartbeat{Incarnation: protocol.Incarnation(index + 1), Register: true,
+				Registration: protocol.Registration{Name: name, Model: "sim", Address: name, Slots: 8, CapacityRPS: 100}}
+			if c.zones != nil {
+				heartbeat.Registration.Zone = c.zones[index]
+			}
+			c.leader.HandleHeartbeats(&protocol.Heartbeats{Workers: []protocol.Heartbeat{heartbeat}})
 		}
 	}
 	change, commandErr := c.leader.Step(c.now, c.interval, 0, command)

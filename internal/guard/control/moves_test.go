@@ -53,7 +53,7 @@ func TestDecreaseOfAMovingTenantNeedsBothShards(t *testing.T) {
 	for _, first := range []protocol.ShardID{0, 1} {
 		c := newFullCluster(t, 0)
 		require.NoError(t, c.step(control.MoveTenant("t0", 1)))
-		require.NoError(t, c.step(control.SetWorkerDrained("w0", true, true)))
+		require.NoError(t, c.step(drainWorkers(true, "w0")))
 		c.acknowledgePlans(first)
 		require.Equal(t, catalog.MovingShard, c.catalog.PendingDecreases[len(c.catalog.PendingDecreases)-1].Shard)
 		c.acknowledgePlans(1 - first)

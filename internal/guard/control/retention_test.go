@@ -68,9 +68,9 @@ func TestStoppedWorkerIsListedWhileNoGatewayRuns(t *testing.T) {
 	c := newCluster(t, 1, 0)
 	c.catalog.Settings = catalog.DefaultSettings
 	id := c.registerWorker(10 * time.Minute)
-	require.NoError(t, c.step(control.SetWorkerDrained("saved", true, true)))
+	require.NoError(t, c.step(drainWorkers(true, "saved")))
 	c.advanceLeaseClock(11 * time.Minute)
-	require.ErrorContains(t, c.step(control.SetWorkerDrained("saved", true, true)), "not registered")
+	require.ErrorContains(t, c.step(drainWorkers(true, "saved")), "not registered")
 	c.registerWorker(10 * time.Minute)
 	require.NotNil(t, c.catalog.FindWorkerOrSuccessor(id))
 	require.False(t, c.catalog.FindWorkerOrSuccessor(id).Drained)

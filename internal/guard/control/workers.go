@@ -172,6 +172,9 @@ func isValidRegistration(registration *protocol.Registration) bool {
 			return false
 		}
 	}
+	if len(registration.Zone) > protocol.MaxNameBytes || !utf8.ValidString(registration.Zone) {
+		return false
+	}
 	return registration.Slots > 0 && registration.Slots <= protocol.MaxWorkerSlots &&
 		registration.CapacityRPS > 0 && registration.CapacityRPS <= protocol.MaxWorkerCapacityRPS
 }
@@ -186,7 +189,8 @@ func (u *workerUpdates) isFull() bool { return u.bytes > maxWorkerBytesPerChange
 
 func (u *workerUpdates) put(worker catalog.Worker) {
 	u.change.Workers = append(u.change.Workers, worker)
-	u.bytes += 40 + len(worker.Name) + len(worker.Model) + len(worker.Address) + 12*len(worker.Predecessors)
+	u.bytes += 40 + len(worker.Name) + len(worker.Model) + len(worker.Address) + len(worker.Zone) +
+		12*len(worker.Predecessors)
 }
 
 // putRenewed logs a change of silence alone in its short form.

@@ -215,6 +215,7 @@ func (h *Heartbeat) Code(c *codec.Coder) {
 	if h.Register {
 		h.Registration.Code(c)
 		codec.Uint(c, &h.Registration.CapacityTokens)
+		codec.String(c, &h.Registration.Zone)
 		codec.Duration(c, &h.Registration.ResultRetention)
 	} else if h.UpdatesCancelDelay {
 		codec.Duration(c, &h.Registration.CancelDelay)
@@ -249,6 +250,8 @@ type Registration struct {
 	UnaryTokenTime time.Duration
 	// ResultRetention is the least time for which the worker keeps an unfetched result.
 	ResultRetention time.Duration
+	// Zone is the failure domain, or "" if it is unknown.
+	Zone string
 }
 
 // Code codes all fields up to CancelDelay. The earlier formats of the catalog lack the others.

@@ -85,6 +85,8 @@ type Change struct {
 	RemovedGateways []protocol.Incarnation
 	// GatewayRegistryStart replaces the catalog's if it is not 0.
 	GatewayRegistryStart protocol.Time
+	// Survival replaces the catalog's unless it is SurvivalUnset.
+	Survival Survival
 	// Clocks replaces the catalog's if it has a period.
 	Clocks Clocks
 	// ListedModels replace the catalog's entries of the same IDs.
@@ -181,12 +183,14 @@ func (h *Change) Code(c *codec.Coder) {
 	}
 	if version >= formatVersion {
 		h.Clocks.Code(c)
+		codec.Uint(c, &h.Survival)
 		codec.Flags(c, &h.ReplacesFutureContracts)
 		codec.Slice(c, &h.FutureContracts)
 		codec.Slice(c, &h.ListedModels)
 	} else if c.IsDecoding() {
 		h.Clocks = Clocks{}
 		h.FutureContracts, h.ReplacesFutureContracts = nil, false
+		h.Survival = SurvivalUnset
 		h.ListedModels = nil
 	}
 }
@@ -219,6 +223,7 @@ type Catalog struct {
 	ShardCreations   []ShardCreation
 	UnmergedShards   []UnmergedShard
 	Clocks           Clocks
+	Survival         Survival
 	ResultStores     []ResultStore
 	Gateways         Gateways
 	ListedModels     []ListedModel
@@ -267,6 +272,7 @@ func (c *Catalog) ApplyReusingWorkers(change *Change) *Catalog {
 	next.SubjectTokens = c.SubjectTokens.mergeTokens(change.SubjectTokens)
 	next.ChecksReservations = c.ChecksReservations || change.ChecksReservations
 	next.TenantIDsEpoch = cmp.Or(change.TenantIDsEpoch, c.TenantIDsEpoch)
+	next.Survival = cmp.Or(change.Survival, c.Survival)
 	for _, settings := range change.Settings {
 		next.Settings = settings
 	}
@@ -364,6 +370,7 @@ func (c *Catalog) Snapshot() *Change {
 		ShardCreations:     c.ShardCreations,
 		UnmergedShards:     c.UnmergedShards,
 		Clocks:             c.Clocks,
+		Survival:           c.Survival,
 		ResultStores:       c.ResultStores,
 		ListedModels:       c.ListedModels,
 

@@ -245,8 +245,9 @@ func (w *Worker) Code(c *codec.Coder) {
 	hasPrefillTokenTime := w.PrefillTokenTime != 0
 	hasRemotePredecessor := false // only in format version 10
 	hasUnaryTokenTime := w.UnaryTokenTime != 0
+	hasZone := w.Zone != ""
 	codec.Flags(c, &w.Drained, &hasVersion4Predecessors, &hasPrefillTokenTime, &hasRetention, &hasRemotePredecessor,
-		&hasUnaryTokenTime)
+		&hasUnaryTokenTime, &hasZone)
 	codec.Duration(c, &w.MissedSince)
 	if hasPrefillTokenTime {
 		codec.Duration(c, &w.PrefillTokenTime)
@@ -260,6 +261,9 @@ func (w *Worker) Code(c *codec.Coder) {
 	if hasRetention {
 		codec.Duration(c, &w.ResultRetention)
 		codec.Slice(c, &w.Predecessors)
+	}
+	if hasZone {
+		codec.String(c, &w.Zone)
 	}
 	if hasRemotePredecessor {
 		new(Predecessor).Code(c)

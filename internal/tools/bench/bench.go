@@ -119,7 +119,7 @@ func (b *Bench) startCluster(ctx context.Context, s *scenario.Scenario) (*devclu
 	options := devcluster.Options{
 		Directory: directory, TenantsFile: filepath.Join(b.Directory, tenantsFileName), Model: s.Model,
 		Guards: shape.Guards, Shards: shape.Shards, Gateways: shape.Gateways, Learners: shape.Learners,
-		Workers: shape.Workers, WorkersPerProcess: shape.WorkersPerProcess,
+		Zones: shape.Zones, Workers: shape.Workers, WorkersPerProcess: shape.WorkersPerProcess,
 		Slots: shape.Slots, CapacityRPS: shape.CapacityRPS, ServiceTimeMS: shape.ServiceTimeMs, Backend: b.Backend,
 		AllowSharedCache: b.AllowSharedCache, Batching: shape.Batching, CapacityTokens: shape.CapacityTokens,
 		ExtraArguments: shape.Arguments, ExtraEnvironment: shape.Environment, ExecutionLogs: true, Warnings: b.Progress,

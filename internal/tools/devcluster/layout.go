@@ -87,6 +87,9 @@ func (l layout) buildNode(role pki.Role, index int) clusterfile.Node {
 		OpsURL:  "http://" + opsAddress,
 		LogFile: l.getPath(name, logFileName),
 	}
+	if zoneCount := l.state.Settings.Zones; zoneCount > 0 {
+		node.Zone = string(zoneNames[index%zoneCount])
+	}
 	argv := []string{l.options.Executable, string(role),
 		"--name", name,
 		"--credentials", l.getPath(name, provision.CredentialsDirectoryName),
@@ -138,6 +141,9 @@ func (l layout) configureWorker(node *clusterfile.Node, index int) []string {
 		"--slots", strconv.Itoa(settings.Slots), "--capacity-rps", strconv.Itoa(settings.getCapacityRPS())}
 	if capacity := settings.getCapacityTokens(); capacity > 0 {
 		arguments = append(arguments, "--capacity-tokens-per-second", strconv.Itoa(capacity))
+	}
+	if node.Zone != "" {
+		arguments = append(arguments, "--zone", node.Zone)
 	}
 	if settings.Backend != "" {
 		arguments = append(arguments, "--backend", settings.Backend)

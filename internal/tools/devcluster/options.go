@@ -34,6 +34,9 @@ const (
 	maxProcesses              = 1024
 	maxSlots                  = 65_535
 	maxWorkers                = 100_000
+
+	// zoneNames has one character for each zone.
+	zoneNames = "abcdefghijklmnopqrstuvwxyz"
 )
 
 // Options configures Start. The zero value starts the default cluster.
@@ -46,8 +49,8 @@ type Options struct {
 	TenantsFile string
 
 	// A zero count or setting takes the value that the resumed cluster had, or else the default.
-	// Guards and Shards cannot change on resume.
-	Guards, Shards, Gateways, Workers, Learners int
+	// Guards, Shards and Zones cannot change on resume.
+	Guards, Shards, Zones, Gateways, Workers, Learners int
 	// WorkersPerProcess is the number of workers that one process hosts. The default is 1 for up to
 	// 16 workers, and beyond that whatever fits them into 16 processes.
 	WorkersPerProcess int
@@ -87,6 +90,7 @@ type Options struct {
 type settings struct {
 	Guards            int     `json:"guards"`
 	Shards            int     `json:"shards"`
+	Zones             int     `json:"zones,omitempty"`
 	Gateways          int     `json:"gateways"`
 	Workers           int     `json:"workers"`
 	Learners          int     `json:"learners"`
@@ -119,6 +123,7 @@ func mergeSettings(options Options, saved settings) (settings, error) {
 		Batching:          options.Batching,
 		Guards:            cmp.Or(options.Guards, saved.Guards, DefaultGuards),
 		Shards:            cmp.Or(options.Shards, saved.Shards, DefaultShards),
+		Zones:             cmp.Or(options.Zones, saved.Zones),
 		Gateways:          cmp.Or(options.Gateways, saved.Gateways, DefaultGateways),
 		Workers:           cmp.Or(options.Workers, saved.Workers, DefaultWorkers),
 		Learners:          cmp.Or(options.Learners, saved.Learners, DefaultLearners),
@@ -137,6 +142,7 @@ func mergeSettings(options Options, saved settings) (settings, error) {
 	}{
 		{"guards", float64(merged.Guards), maxProcesses},
 		{"shards", float64(merged.Shards), maxProcesses},
+		{"zones", float64(cmp.Or(merged.Zones, 1)), float64(len(zoneNames))},
 		{"gateways", float64(merged.Gateways), maxProcesses},
 		{"workers", float64(merged.Workers), maxWorkers},
 		{"learners", float64(merged.Learners), maxProcesses},
@@ -169,6 +175,9 @@ func mergeSettings(options Options, saved settings) (settings, error) {
 			saved.Shards,
 		)
 	}
+	if saved.Guards != 0 && merged.Zones != saved.Zones {
+		return settings{}, fmt.Errorf("the existing cluster has %d zones: omit --zones, or use another --dir", saved.Zones)
+	}
 	return merged, nil
 }
 
@@ -179,7 +188,10 @@ func CountProcesses(options Options) (int, error) {
 }
 
 func (s settings) getWorkersPerProcess() int {
-	return cmp.Or(s.WorkersPerProcess, max(1, divideRoundingUp(s.Workers, maxDefaultWorkerProcesses)))
+	// A multiple of the count of zones spreads the workers evenly.
+	zoneCount := max(s.Zones, 1)
+	processCount := max(maxDefaultWorkerProcesses/zoneCount, 1) * zoneCount
+	return cmp.Or(s.WorkersPerProcess, max(1, divideRoundingUp(s.Workers, processCount)))
 }
 
 // getCapacityRPS defaults to half of the rate at the median service time, because the simulator's

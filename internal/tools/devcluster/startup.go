@@ -42,7 +42,7 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 		saved = settings{}
 	} else if !c.state.TenantsApplied {
 		// The first start failed, possibly because of a setting. Only the bootstrapped ones remain.
-		saved = settings{Guards: saved.Guards, Shards: saved.Shards}
+		saved = settings{Guards: saved.Guards, Shards: saved.Shards, Zones: saved.Zones}
 	}
 	if c.state.Settings, err = mergeSettings(c.options, saved); err != nil {
 		return err
@@ -159,7 +159,8 @@ func (c *Cluster) bootstrapGuards() error {
 	for _, node := range c.file.ListNodes(pki.RoleGuard) {
 		spec.Guards = append(
 			spec.Guards,
-			admin.Member{Name: node.Name, Address: node.Address, AdminAddress: strings.TrimPrefix(node.AdminURL, "https://")},
+			admin.Member{Name: node.Name, Zone: node.Zone, Address: node.Address,
+				AdminAddress: strings.TrimPrefix(node.AdminURL, "https://")},
 		)
 		// No guard has run yet, so only an interrupted bootstrap can have left files here.
 		if err := os.RemoveAll(node.DataDirectory); err != nil {

@@ -194,6 +194,8 @@ func (i *injector) acceptFault(node, description string) bool {
 
 func describeNodes(target string, nodes []clusterfile.Node) string {
 	switch {
+	case strings.HasPrefix(target, scenario.TargetZonePrefix):
+		return fmt.Sprintf("%s (%d nodes)", target, len(nodes))
 	case len(nodes) > 1:
 		return fmt.Sprintf("%d %s", len(nodes), target)
 	case nodes[0].Name == target:

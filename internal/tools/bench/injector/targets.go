@@ -44,10 +44,10 @@ func ValidateTargets(s *scenario.Scenario, cluster *clusterfile.File) error {
 			}
 			for _, target := range append([]string{fault.Target}, fault.From...) {
 				if _, isGroup := groupTargets[target]; !isGroup && len(cluster.ListNodes(roleTargets[target])) == 0 &&
-					cluster.FindNode(target) == nil {
+					cluster.FindNode(target) == nil && len(listZoneNodes(cluster, target)) == 0 {
 					return fmt.Errorf(
 						"phase %q: target %q matches no node: expected a node's name, guards, gateways, workers, learners, "+
-							"shard-leader, shard-follower, control-leader or control-follower",
+							"zone-NAME, shard-leader, shard-follower, control-leader or control-follower",
 						phase.Name,
 						target,
 					)
@@ -56,6 +56,12 @@ func ValidateTargets(s *scenario.Scenario, cluster *clusterfile.File) error {
 		}
 	}
 	return nil
+}
+
+func listZoneNodes(cluster *clusterfile.File, target string) []clusterfile.Node {
+	return slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node clusterfile.Node) bool {
+		return node.Zone == "" || scenario.TargetZonePrefix+node.Zone != target
+	})
 }
 
 // resolveTarget returns a fault's nodes. Every part of a run draws the same subset from the same seed.
@@ -72,6 +78,9 @@ func (i *injector) resolveTarget(ctx context.Context, fault scenario.Fault, numb
 		rand.New(rand.NewPCG(i.Scenario.Seed, uint64(number))).
 			Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
 		return nodes[:count], nil
+	}
+	if nodes := listZoneNodes(i.Cluster, fault.Target); len(nodes) > 0 {
+		return nodes, nil
 	}
 	name := fault.Target
 	if target, isGroup := groupTargets[fault.Target]; isGroup {

@@ -101,6 +101,8 @@ const (
 	TargetGateways        = "gateways"
 	TargetWorkers         = "workers"
 	TargetLearners        = "learners"
+	// TargetZonePrefix precedes the name of a zone, and selects all of its nodes.
+	TargetZonePrefix = "zone-"
 )
 
 // Fault is one entry of a phase's timeline.

@@ -32,6 +32,7 @@ type Scenario struct {
 type Cluster struct {
 	Guards            int           `yaml:"guards"`
 	Shards            int           `yaml:"shards"`
+	Zones             int           `yaml:"zones"`
 	Gateways          int           `yaml:"gateways"`
 	Learners          int           `yaml:"learners"`
 	Workers           int           `yaml:"workers"`
