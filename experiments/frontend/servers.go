@@ -121,7 +121,16 @@ func (loopHandler) RefuseRequest(conn httpserver.Exchange, _ error) {
 	conn.Flush()
 }
 
-func (h loopHandler) ServeRequest(conn httpserver.Exchange) {
+// bodyFunc is a BodyHandler.
+type bodyFunc func()
+
+func (serve bodyFunc) ServeBody() { serve() }
+
+func (h loopHandler) ServeHead(conn httpserver.Exchange) httpserver.BodyHandler {
+	return bodyFunc(func() { h.serveRequest(conn) })
+}
+
+func (h loopHandler) serveRequest(conn httpserver.Exchange) {
 	if _, err := conn.ReadBody(1<<20, h); err != nil {
 		h.RefuseRequest(conn, err)
 		return

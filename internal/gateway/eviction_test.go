@@ -20,12 +20,13 @@ type lookupHandler struct {
 	started, submitted chan struct{}
 }
 
-func (h lookupHandler) ServeRequest(conn httpserver.Exchange) {
+func (h lookupHandler) ServeHead(conn httpserver.Exchange) httpserver.BodyHandler {
 	close(h.started)
-	_ = (&exchange{conn: conn, charge: charge{gateway: h.gateway, account: new(account)}}).submitQuery(
-		lifecycle.KindLookup,
-	)
+	x := &exchange{conn: conn, charge: charge{gateway: h.gateway, account: new(account), isQuery: true}}
+	x.Kind = lifecycle.KindLookup
+	x.ServeBody()
 	close(h.submitted)
+	return nil
 }
 
 // An eviction that found the exchange before Submit would abandon a request that the state machine does not have.

@@ -39,11 +39,10 @@ const (
 	// heapBallastBytes of untouched memory space out garbage collections. More of it
 	// costs more in page faults and cache misses than it saves.
 	heapBallastBytes = 16 << 20
-	// One tenant's large bodies beyond its floors, and its refused requests, are each paced
-	// to about a third of the processor, counting at most maxThrottleCores.
-	tenantBytesPerCoreSecond  = 64 << 20
-	tenantErrorsPerCoreSecond = 20_000
-	maxThrottleCores          = 4
+	// One tenant's large bodies beyond its floors are paced to about a third of the processor, counting at most
+	// maxThrottleCores.
+	tenantBytesPerCoreSecond = 64 << 20
+	maxThrottleCores         = 4
 	// reservedDescriptors are kept for guards, listeners and the operations server.
 	reservedDescriptors = 256
 	// workerDescriptorDivisor sets the fraction of the other descriptors for worker connections.
@@ -307,14 +306,13 @@ func newGateway(peers context.Context, config Config, endpoint string) (*gateway
 	}
 	cores := min(runtime.GOMAXPROCS(0), maxThrottleCores)
 	g.server = httpserver.Server{
-		Handler:                g,
-		Logger:                 config.Logger,
-		MaxConnections:         config.MaxConnections,
-		ReadTimeout:            config.ReadTimeout,
-		StaleAge:               config.DecisionTimeout,
-		MaxAccountOutputBytes:  maxUnreadOutputBytes,
-		AccountBytesPerSecond:  cores * tenantBytesPerCoreSecond,
-		AccountErrorsPerSecond: cores * tenantErrorsPerCoreSecond,
+		Handler:               g,
+		Logger:                config.Logger,
+		MaxConnections:        config.MaxConnections,
+		ReadTimeout:           config.ReadTimeout,
+		StaleAge:              config.DecisionTimeout,
+		MaxAccountOutputBytes: maxUnreadOutputBytes,
+		AccountBytesPerSecond: cores * tenantBytesPerCoreSecond,
 	}
 	if config.TLSCertificateFile != "" {
 		certificate, err := loadCertificate(config.TLSCertificateFile, config.TLSKeyFile, config.Logger)

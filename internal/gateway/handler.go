@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"slices"
 	"strings"
 	"time"
 
@@ -18,7 +17,6 @@ import (
 	"github.com/floorguard/floorguard/internal/gateway/lifecycle"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/net/urlquery"
-	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 const (
@@ -42,6 +40,8 @@ type exchange struct {
 	// allow lists the methods of the path, for status 405.
 	allow    string
 	idBuffer [40]byte
+	// retryCount is that of retryCountHeader, up to maxRetryDoublings.
+	retryCount uint8
 }
 
 // RefuseRequest implements httpserver.Handler.
@@ -49,14 +49,31 @@ func (g *gateway) RefuseRequest(conn httpserver.Exchange, err error) {
 	(&exchange{conn: conn, charge: charge{gateway: g}}).refuse(newReadError(err, 0))
 }
 
-// ServeRequest implements httpserver.Handler.
-func (g *gateway) ServeRequest(conn httpserver.Exchange) {
+// ServeHead implements httpserver.Handler.
+func (g *gateway) ServeHead(conn httpserver.Exchange) httpserver.BodyHandler {
 	x := &exchange{conn: conn, charge: charge{gateway: g}, view: g.view.Load()}
 	x.isMultiplexed = conn.GetConn().IsMultiplexed()
 	if failure := x.route(); failure != nil {
 		if x.account == nil {
 			conn.SetAccount(nil)
 		}
+		x.refuse(failure)
+	}
+	if x.conn == nil {
+		return nil
+	}
+	return x
+}
+
+// ServeBody implements httpserver.BodyHandler.
+func (x *exchange) ServeBody() {
+	var failure *apiError
+	if x.isQuery {
+		failure = x.submitQuery()
+	} else {
+		failure = x.submitInference()
+	}
+	if failure != nil {
 		x.refuse(failure)
 	}
 }
@@ -71,7 +88,7 @@ func (x *exchange) refuse(failure *apiError) {
 	conn.Flush()
 }
 
-// route starts the exchange, or returns the error that ends it.
+// route serves the head of the request, and may answer it or return the error that does.
 func (x *exchange) route() *apiError {
 	header := x.conn.GetHeader()
 	target := header.RequestURI()
@@ -226,10 +243,9 @@ func (x *exchange) guessModel(bodyStart []byte) protocol.ModelID {
 	} else if x.account.floorRPS.Load() == 0 {
 		return 0
 	}
-	contracts := current.Plans.FindPlan(x.gateway.getClusterTime().Window()).Contracts
-	isOwn := func(contract catalog.Contract) bool { return contract.Tenant == x.Attempt.Tenant }
-	if index := slices.IndexFunc(contracts, isOwn); index >= 0 && !slices.ContainsFunc(contracts[index+1:], isOwn) {
-		return contracts[index].Model
+	plan := current.Plans.FindPlan(x.gateway.getClusterTime().Window())
+	if contracts := plan.FindContracts(x.Attempt.Tenant); len(contracts) == 1 {
+		return contracts[0].Model
 	}
 	return 0
 }
@@ -264,6 +280,45 @@ func (x *exchange) serveInference() *apiError {
 	if encoding := header.ContentEncoding(); len(encoding) > 0 && string(encoding) != "identity" {
 		return newInvalidRequest("Content-Encoding", "compressed request bodies are not supported")
 	}
+	if count := header.Peek(retryCountHeader); len(count) == 1 {
+		x.retryCount = min(count[0]-'0', maxRetryDoublings)
+	} else if len(count) > 1 {
+		x.retryCount = maxRetryDoublings
+	}
+	return x.screenHead()
+}
+
+// screenHead returns the refusal of a best-effort request for which the gateway has no headroom.
+func (x *exchange) screenHead() *apiError {
+	g := x.gateway
+	head := lifecycle.Head{Age: x.conn.MeasureHeadAge(), BodyBytes: max(x.conn.GetHeader().ContentLength(), 0)}
+	now := g.lock()
+	defer g.mutex.Unlock()
+	if !g.machine.ScreenHead(now, &x.Request, head) {
+		return nil
+	}
+	x.Attempt.Model = x.identifyModel()
+	g.machine.CountShedHead(&x.Request, head)
+	return errOverloaded
+}
+
+// identifyModel returns the model of a request whose body is not read, or 0. Reports need it only with a contract.
+func (x *exchange) identifyModel() protocol.ModelID {
+	current := x.view.catalog
+	if len(current.Models) == 1 {
+		return current.Models[0].ID
+	} else if x.account.contractBytes.Load() == 0 {
+		return 0
+	}
+	bodyStart := x.conn.PeekBody()
+	if model := current.FindModel(gjson.GetBytes(bodyStart[:min(len(bodyStart), modelSearchBytes)], "model").Str); model != nil {
+		return model.ID
+	}
+	return 0
+}
+
+func (x *exchange) submitInference() *apiError {
+	header := x.conn.GetHeader()
 	if failure := x.readBody(); failure != nil {
 		return failure
 	}
@@ -300,7 +355,8 @@ func (x *exchange) serveUsage(query string) *apiError {
 	if _, err := urlquery.Parse(query, nil); err != nil {
 		return newInvalidRequest("", "%s", err)
 	}
-	return x.submitQuery(lifecycle.KindUsage)
+	x.Kind, x.isQuery = lifecycle.KindUsage, true
+	return nil
 }
 
 func (x *exchange) serveLookup(requestID []byte, query string) *apiError {
@@ -323,11 +379,11 @@ func (x *exchange) serveLookup(requestID []byte, query string) *apiError {
 	if err != nil || x.Wait < 0 || x.Wait > maxLookupWait {
 		return newInvalidRequest("wait", "wait must be a duration such as 500ms or 5s, at most %s", maxLookupWait)
 	}
-	return x.submitQuery(kind)
+	x.Kind, x.isQuery = kind, true
+	return nil
 }
 
-func (x *exchange) submitQuery(kind lifecycle.Kind) *apiError {
-	x.Kind, x.isQuery = kind, true
+func (x *exchange) submitQuery() *apiError {
 	if _, err := x.conn.ReadBody(requestOverheadBytes, &x.charge); errors.Is(err, httpserver.ErrOverLimit) {
 		return x.shed()
 	} else if err != nil {
@@ -340,10 +396,12 @@ func (x *exchange) submitQuery(kind lifecycle.Kind) *apiError {
 // submit passes the exchange to the state machine; from here on the mutex protects it.
 func (x *exchange) submit() {
 	x.Attachment, x.view = x, nil
-	x.InputAge, x.HasLeft = x.conn.MeasureInputAge()
-	x.WasThrottled, x.SharesConnection = x.conn.WasThrottled(), x.isMultiplexed
+	age, hasLeft := x.conn.MeasureInputAge()
+	arrival := x.gateway.readMonotonic() - age
+	x.HasLeft, x.SharesConnection = hasLeft, x.isMultiplexed
 	x.sampleTiming()
 	now := x.gateway.lock() // An eviction calls the listener from another goroutine, and must find the request submitted.
+	x.InputAge = now - arrival
 	x.conn.SetDisconnectListener(x)
 	x.gateway.machine.Submit(now, &x.Request)
 	x.gateway.unlock()

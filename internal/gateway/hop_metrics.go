@@ -9,7 +9,7 @@ import (
 	"github.com/floorguard/floorguard/internal/gateway/lifecycle"
 )
 
-// hopSampleInterval is the mean count of requests for each timed one, which costs a system call and an allocation.
+// hopSampleInterval is the mean count of requests for each timed one, which costs an allocation.
 const hopSampleInterval = 32
 
 func newHopHistograms(factory promauto.Factory) *prometheus.HistogramVec {
@@ -23,7 +23,7 @@ func newHopHistograms(factory promauto.Factory) *prometheus.HistogramVec {
 // sampleTiming decides whether the request is timed. It must precede Submit.
 func (x *exchange) sampleTiming() {
 	if rand.N(hopSampleInterval) == 0 {
-		x.Timing = &lifecycle.Timing{SocketWait: x.conn.EstimateInputWait()}
+		x.Timing = &lifecycle.Timing{}
 	}
 }
 

@@ -14,11 +14,14 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
-// The least retry hints, and the random time that is added to each.
+// The official SDKs replace their own backoff, of 0.5 s doubling to 8 s, with any hint below a minute. A shorter hint
+// would therefore speed up their retries.
 const (
-	minOverloadedRetry  = 100 * time.Millisecond
-	minUnavailableRetry = 500 * time.Millisecond
-	retryJitter         = 400 * time.Millisecond
+	minRetryDelay = 500 * time.Millisecond
+	// maxRetryDoublings keeps a hint with its jitter near those 8 s.
+	maxRetryDoublings = 3
+	// retryCountHeader is where those SDKs number their attempts, from 0.
+	retryCountHeader = "X-Stainless-Retry-Count"
 )
 
 // responseScratch holds reusable buffers for rendering one response.
@@ -136,14 +139,14 @@ func (x *exchange) shouldRetry(failure *apiError) bool {
 }
 
 func (x *exchange) chooseRetryDelay(failure *apiError) time.Duration {
-	delay := minUnavailableRetry
+	delay := minRetryDelay
 	if failure.status == http.StatusTooManyRequests {
-		delay = max(x.Status.ShedFor, minOverloadedRetry)
+		delay = max(x.Status.ShedFor, minRetryDelay<<x.retryCount)
 		if x.FloorRPS != 0 {
 			delay = max(delay, x.getTimeToNextWindow())
 		}
 	}
-	return max(delay, x.RetryAfter) + rand.N(retryJitter)
+	return max(delay, x.RetryAfter) + rand.N(delay*4/5)
 }
 
 // hasWorkerError reports whether the ticket failed with a cause for which its worker sends an error object.

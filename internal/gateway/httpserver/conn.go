@@ -29,8 +29,6 @@ var (
 var errAmbiguousFraming = errors.New("the end of the request body is ambiguous")
 
 const (
-	// maxDiscardBytes bounds the input that is skipped before a close. It is twice the largest body of any contract.
-	maxDiscardBytes = 64 << 20
 	chunkedLength   = -1
 	minChunkedBytes = 4 << 10
 	// maxEmptyLineBytes bounds the line ends that are skipped without starting ReadTimeout.
@@ -44,6 +42,7 @@ const (
 	phaseIdle phase = iota
 	phaseAccepted
 	phaseReading
+	phaseDiscarding
 	phaseClosing
 	phaseServing
 	phaseBits = 3
@@ -75,14 +74,11 @@ type Conn struct {
 	// unreadBytes is the part of the body that is not yet read, or chunkedLength.
 	unreadBytes     int
 	expectsContinue bool
-	// hasParsedHeader says that the event loop has run readHeader, with the result headerError.
-	hasParsedHeader bool
-	headerError     error
-	// headerAge is how long that header had waited, if its body was incomplete.
-	headerAge time.Duration
-	// failedAccount is the account of the previous request if that got an error response.
-	failedAccount *Account
-	wasThrottled  bool
+	// discardBytes is the part of an answered request's body that precedes the next request.
+	discardBytes int
+	// waitingHandler, unless nil, needs a goroutine for an incomplete body, whose header had waited for headerAge.
+	waitingHandler BodyHandler
+	headerAge      time.Duration
 	// requestCount includes the current request. isPipelined says that it arrived before the previous response.
 	requestCount int
 	isPipelined  bool
@@ -118,6 +114,7 @@ func newConn(server *Server, raw net.Conn) (*Conn, error) {
 	}
 	c := &Conn{server: server, socket: socket{Socket: adopted, outputLimit: server.MaxAccountOutputBytes}, keepAlive: true}
 	c.socket.drained.L = &c.socket.mutex
+	c.socket.RecordArrivals()
 	c.stream = &c.socket
 	if server.TLS != nil {
 		c.stream = tls.Server(&c.socket, server.TLS)
@@ -127,7 +124,7 @@ func newConn(server *Server, raw net.Conn) (*Conn, error) {
 	return c, nil
 }
 
-// SetDisconnectListener names the listener of the open exchange. Call it from ServeRequest.
+// SetDisconnectListener names the listener of the open exchange. Call it from the handler.
 func (c *Conn) SetDisconnectListener(listener DisconnectListener) {
 	c.mutex.Lock()
 	c.listener = listener
@@ -206,15 +203,16 @@ func (c *Conn) start() {
 // park leaves the connection to the event loop until a request needs a goroutine. A waiting
 // connection has none, because every garbage collection would scan its stack.
 func (c *Conn) park() {
-	c.hasParsedHeader = false
+	c.waitingHandler = nil
 	c.headerAge = 0
 	c.socket.ServeThen(c.serveOnLoop, c.serveOnGoroutine)
 }
 
 // serveOnGoroutine serves one request that may wait, or ends the connection.
 func (c *Conn) serveOnGoroutine() {
-	if !c.hasParsedHeader {
-		if !c.waitForRequest() {
+	handler := c.waitingHandler
+	if handler == nil {
+		if c.discardBytes > 0 || !c.waitForRequest() {
 			c.finish()
 			return
 		}
@@ -222,9 +220,9 @@ func (c *Conn) serveOnGoroutine() {
 			c.startHTTP2()
 			return
 		}
-		c.headerError = c.readHeader()
+		handler = c.serveHead()
 	}
-	c.serveRequest()
+	c.serveBody(handler)
 	c.park()
 }
 
@@ -259,13 +257,10 @@ func (c *Conn) waitForRequest() bool {
 	c.mutex.Lock()
 	closed := c.closed
 	keepAlive := c.keepAlive
-	failed := c.failed
 	c.flushLocked()
 	c.mutex.Unlock()
 	if !keepAlive {
 		c.discardInput()
-	} else if failed {
-		c.failedAccount = c.socket.account.Load()
 	}
 	if c.socket.hasBacklog() {
 		c.socket.waitUntilDrained()
@@ -332,9 +327,9 @@ func hasTransferEncoding(rawHeaders []byte) bool {
 	return false
 }
 
-// serveRequest runs the handler for the header that was just read.
-func (c *Conn) serveRequest() {
-	err := c.headerError
+// serveHead reads the next header, and returns the result of the handler.
+func (c *Conn) serveHead() BodyHandler {
+	err := c.readHeader()
 	c.requestCount++
 	c.mutex.Lock()
 	c.open, c.keepAlive = true, err == nil && !c.header.ConnectionClose()
@@ -342,36 +337,26 @@ func (c *Conn) serveRequest() {
 	c.mutex.Unlock()
 	if err != nil {
 		c.server.Handler.RefuseRequest(c, c.classifyError(err))
-		return
+		return nil
 	}
-	c.server.Handler.ServeRequest(c)
-	if c.canDiscardBody() {
-		ended, _ := c.getPhase()
-		c.setPhase(phaseReading)
-		if _, err := c.reader.Discard(c.unreadBytes); err != nil {
-			c.close()
-		}
-		c.setPhase(ended)
+	return c.server.Handler.ServeHead(c)
+}
+
+// serveBody takes the result of serveHead.
+func (c *Conn) serveBody(handler BodyHandler) {
+	if handler != nil {
+		handler.ServeBody()
+	}
+	if c.canDiscardBody() && c.isKeptAlive() {
+		c.discardBytes = c.unreadBytes
+		c.setPhase(phaseDiscarding)
 	}
 }
 
-// discardInput reads until the client closes, so that it can finish sending and read the response.
-// Within ReadTimeout, each minThrottledBytes of input restart lingerTimeout.
-func (c *Conn) discardInput() {
-	deadline := c.server.getElapsed() + c.server.ReadTimeout
-	for range maxDiscardBytes / minThrottledBytes {
-		if _, err := c.reader.Discard(minThrottledBytes); err != nil || !c.throttleBody(minThrottledBytes) {
-			return
-		} else if c.server.getElapsed() < deadline {
-			c.setPhase(phaseClosing)
-		}
-	}
-}
-
-// canDiscardBody reports whether the connection outlives an unread body. Reading a
-// large one is throttled, which would delay the next request, of whatever account.
-func (c *Conn) canDiscardBody() bool {
-	return c.unreadBytes > 0 && c.unreadBytes < minThrottledBytes && !c.expectsContinue
+func (c *Conn) isKeptAlive() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.keepAlive
 }
 
 func (c *Conn) classifyError(err error) error {
@@ -395,9 +380,15 @@ type Reserver interface {
 	IsUnthrottled() bool
 }
 
-// ReadBody reads a body of at most limit bytes. Call it from ServeRequest, before
+// PeekBody returns the start of the body, as far as it is buffered. The result is valid until the handler returns.
+func (c *Conn) PeekBody() []byte {
+	buffered, _ := c.reader.Peek(min(c.reader.Buffered(), max(c.unreadBytes, 0)))
+	return buffered
+}
+
+// ReadBody reads a body of at most limit bytes. Call it from ServeBody, before
 // leaving an exchange open. With ErrOverLimit it returns the start of the body, if some has
-// arrived, which is valid until ServeRequest returns.
+// arrived, which is valid until the handler returns.
 func (c *Conn) ReadBody(limit int, reserver Reserver) ([]byte, error) {
 	length := c.unreadBytes
 	if length > limit {
@@ -405,8 +396,7 @@ func (c *Conn) ReadBody(limit int, reserver Reserver) ([]byte, error) {
 	}
 	isThrottled := length >= minThrottledBytes && !reserver.IsUnthrottled()
 	if isThrottled && !c.throttleBody(length) || !reserver.Reserve(max(length, 0)) {
-		buffered, _ := c.reader.Peek(min(c.reader.Buffered(), max(length, 0)))
-		return buffered, ErrOverLimit
+		return c.PeekBody(), ErrOverLimit
 	}
 	if c.expectsContinue && c.header.IsHTTP11() {
 		c.mutex.Lock()

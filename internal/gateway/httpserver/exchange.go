@@ -14,14 +14,14 @@ type Exchange interface {
 	GetConn() *Conn
 	Prefetch()
 
-	// Only ServeRequest may call these.
+	// Only a Handler or BodyHandler may call these.
 	GetHeader() *fasthttp.RequestHeader
 	SetAccount(*Account)
 	ReadBody(limit int, reserver Reserver) ([]byte, error)
 	ThrottleParsing(byteCount int) bool
-	WasThrottled() bool
+	PeekBody() []byte
+	MeasureHeadAge() time.Duration
 	MeasureInputAge() (age time.Duration, hasLeft bool)
-	EstimateInputWait() time.Duration
 	SetDisconnectListener(DisconnectListener)
 
 	SetInFloor(isInFloor bool)

@@ -49,7 +49,6 @@ type stream struct {
 	receiveWindow int
 	isInputEnded  bool
 	hasTimedOut   bool
-	wasThrottled  bool // Only the handler uses it.
 	// arrival is when the last frame reached the socket.
 	arrival time.Time
 	// maxFrameWait is the longest time that a frame before the last waited in the socket.
@@ -146,7 +145,7 @@ func (s *stream) wakeReaderLocked() {
 	}
 }
 
-// start passes the request to the handler: on the event loop if ReadBody will not wait.
+// start passes the request to the handler. Its body needs a goroutine if ReadBody may wait.
 func (s *stream) start() {
 	s.conn.mutex.Lock()
 	isClosed, isSmall := s.isClosed, len(s.body) < minThrottledBytes
@@ -155,22 +154,22 @@ func (s *stream) start() {
 		length = len(s.body)
 	}
 	s.conn.mutex.Unlock()
-	switch {
-	case isClosed:
-	case isWhole && isSmall:
-		s.serve(length)
-	default:
-		go s.serve(length)
+	if isClosed {
+		return
+	}
+	if handler := s.serveHead(length); handler == nil || isWhole && isSmall {
+		s.serveBody(handler)
+	} else {
+		go s.serveBody(handler)
 	}
 }
 
-func (s *stream) serve(contentLength int) {
-	defer s.dropBody()
+func (s *stream) serveHead(contentLength int) BodyHandler {
 	handler := s.conn.server.Handler
 	if s.hasLargeHeader {
 		s.fields = nil
 		handler.RefuseRequest(s, ErrHeaderTooLarge)
-		return
+		return nil
 	}
 	header := headerPool.Get().(*fasthttp.RequestHeader)
 	for _, field := range s.fields {
@@ -186,10 +185,20 @@ func (s *stream) serve(contentLength int) {
 	header.SetContentLength(contentLength)
 	s.fields = nil
 	s.header = header
-	handler.ServeRequest(s)
-	s.header = nil
-	header.Reset()
-	headerPool.Put(header)
+	return handler.ServeHead(s)
+}
+
+// serveBody takes the result of serveHead.
+func (s *stream) serveBody(handler BodyHandler) {
+	if handler != nil {
+		handler.ServeBody()
+	}
+	if s.header != nil {
+		s.header.Reset()
+		headerPool.Put(s.header)
+		s.header = nil
+	}
+	s.dropBody()
 }
 
 // dropBody frees what the handler has not taken. Nobody is charged for it, and a client that grants
@@ -249,7 +258,12 @@ func (s *stream) SetDisconnectListener(listener DisconnectListener) {
 	}
 }
 
-func (s *stream) EstimateInputWait() time.Duration { return s.conn.EstimateInputWait() }
+// PeekBody is Conn.PeekBody.
+func (s *stream) PeekBody() []byte {
+	s.conn.mutex.Lock()
+	defer s.conn.mutex.Unlock()
+	return s.body
+}
 
 // ReadBody is Conn.ReadBody.
 // Flow control keeps a body that is refused or throttled at its client, beyond the initial window.
@@ -348,19 +362,13 @@ func (s *stream) waitForInputLocked(windowBytes int) error {
 	return nil
 }
 
-// throttleBody is Conn.throttleBody. A refusal needs no delay, because the rest of the body is never sent.
+// throttleBody is Conn.throttleBody.
 func (s *stream) throttleBody(byteCount int) bool {
-	server := s.conn.server
-	if server.AccountBytesPerSecond == 0 {
-		return true
-	}
-	cost := time.Duration(byteCount) * time.Second / time.Duration(server.AccountBytesPerSecond)
-	delay, isReserved := s.account.bodies.reserve(time.Since(server.start), cost)
+	delay, isReserved := s.conn.server.reserveBandwidth(s.account, byteCount)
 	if isReserved && delay > 0 {
 		s.conn.mutex.Lock()
 		s.readDeadline += delay // The wait does not count against ReadTimeout.
 		s.conn.mutex.Unlock()
-		s.wasThrottled = true
 		time.Sleep(delay)
 	}
 	return isReserved

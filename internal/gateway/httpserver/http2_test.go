@@ -33,7 +33,11 @@ type fullReserver struct{ *echoHandler }
 
 func (fullReserver) Reserve(int) bool { return false }
 
-func (h *largeEchoHandler) ServeRequest(exchange Exchange) {
+func (h *largeEchoHandler) ServeHead(exchange Exchange) BodyHandler {
+	return bodyFunc(func() { h.serveRequest(exchange) })
+}
+
+func (h *largeEchoHandler) serveRequest(exchange Exchange) {
 	defer exchange.Flush()
 	h.requestCount.Add(1)
 	exchange.SetAccount(&h.accounts[len(exchange.GetHeader().Peek("Account"))])
@@ -222,7 +226,7 @@ func TestHTTP2ThrottledBodyDelaysNoOtherStream(t *testing.T) {
 	c.requireSuccess()
 	require.Eventually(
 		t,
-		func() bool { return f.handler.accounts[1].bodies.isBehind(time.Minute) },
+		func() bool { return time.Duration(f.handler.accounts[1].bodies.next.Load()) > time.Minute },
 		time.Minute,
 		time.Millisecond,
 	)

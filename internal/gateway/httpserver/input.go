@@ -42,16 +42,16 @@ func (c *Conn) serveOnLoop() (needsGoroutine bool) {
 	if c.input == nil {
 		c.acquireInput()
 	}
-	_, err := c.reader.Peek(1)
+	err := c.peekRequest()
 	if err == nil && c.isReadyForRequest() && c.hasWholeHeader() && !c.mayStartHTTP2() {
-		c.isPipelined, c.headerError = false, c.readHeader()
-		if c.unreadBytes == chunkedLength || c.unreadBytes > c.reader.Buffered() {
-			c.hasParsedHeader = true
-			c.headerAge, _ = c.socket.MeasureInputAge()
+		c.isPipelined = false
+		handler := c.serveHead()
+		if handler != nil && (c.unreadBytes == chunkedLength || c.unreadBytes > c.reader.Buffered()) {
+			c.waitingHandler, c.headerAge = handler, c.MeasureHeadAge()
 			return true
 		}
-		c.serveRequest()
-		_, err = c.reader.Peek(1)
+		c.serveBody(handler)
+		err = c.peekRequest()
 	}
 	if err != eventloop.ErrWouldBlock {
 		return true
@@ -60,17 +60,20 @@ func (c *Conn) serveOnLoop() (needsGoroutine bool) {
 	return false
 }
 
-// isReadyForRequest is waitForRequest if neither that nor SetAccount would wait. Otherwise it reports false.
+// peekRequest buffers the first byte of the next request.
+func (c *Conn) peekRequest() error {
+	err := c.discardBody()
+	if err == nil {
+		_, err = c.reader.Peek(1)
+	}
+	return err
+}
+
+// isReadyForRequest is waitForRequest if that would not wait. Otherwise it reports false.
 func (c *Conn) isReadyForRequest() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.open || c.closed || !c.keepAlive || c.output != nil || c.socket.hasBacklog() {
-		return false
-	} else if c.failed {
-		c.failedAccount = c.socket.account.Load()
-		return !c.failedAccount.errors.isBehind(time.Since(c.server.start))
-	}
-	return true
+	return !c.open && !c.closed && c.keepAlive && c.output == nil && !c.socket.hasBacklog()
 }
 
 // hasWholeHeader reports whether the parser, which skips leading empty lines, needs no more input.
@@ -79,22 +82,32 @@ func (c *Conn) hasWholeHeader() bool {
 	return buffered[0] > ' ' && bytes.Contains(buffered, []byte("\r\n\r\n"))
 }
 
-// MeasureInputAge returns how long the current request has waited since its last byte arrived, and
-// whether the client has closed the connection. A pipelined request arrives when its turn comes.
-func (c *Conn) MeasureInputAge() (age time.Duration, hasLeft bool) {
-	// The first request may have waited for the connection to be accepted.
-	if c.isPipelined || c.requestCount > 1 && c.socket.HasRecentInput() {
-		return 0, false
+// MeasureHeadAge returns how long the current request's header has waited in the kernel, without a system call. A step of
+// the wall clock falsifies one result. A pipelined request arrives when its turn comes.
+func (c *Conn) MeasureHeadAge() time.Duration {
+	if c.isPipelined {
+		return 0
 	}
-	age, hasLeft = c.socket.MeasureInputAge()
+	age, _ := c.socket.MeasureReadAge()
+	return max(age, 0)
+}
+
+// MeasureInputAge returns how long the current request has waited since its last byte reached the kernel. If that is
+// over arrivalTolerance, it also reports whether the client has closed the connection.
+func (c *Conn) MeasureInputAge() (age time.Duration, hasLeft bool) {
+	age, isKnown := c.socket.MeasureReadAge()
+	if c.isPipelined {
+		return 0, false
+	} else if isKnown && age >= 0 && max(age, c.headerAge) <= arrivalTolerance {
+		return age, false
+	}
+	minAge, hasLeft := c.socket.MeasureInputAge() // It is coarse, but monotonic.
+	age = min(max(age, minAge), minAge+eventloop.MaxInputAgeError)
 	if hasLeft { // The end of a large body arrives only once the server reads, however long ago its client left.
 		age = max(age, c.headerAge)
 	}
 	return age, hasLeft
 }
 
-// EstimateInputWait returns how long ago the connection's last input arrived: see eventloop.Socket.EstimateInputWait.
-func (c *Conn) EstimateInputWait() time.Duration { return c.socket.EstimateInputWait() }
-
-// GetHeader returns the current request's header. It is valid until ServeRequest returns.
+// GetHeader returns the current request's header. It is valid until the handler returns.
 func (c *Conn) GetHeader() *fasthttp.RequestHeader { return &c.header }

@@ -15,9 +15,13 @@ type capturingHandler struct {
 	exchanges chan Exchange
 }
 
-func (h capturingHandler) ServeRequest(exchange Exchange) {
+func (h capturingHandler) ServeHead(exchange Exchange) BodyHandler {
+	return bodyFunc(func() { h.serveRequest(exchange) })
+}
+
+func (h capturingHandler) serveRequest(exchange Exchange) {
 	isHeld := string(exchange.GetHeader().RequestURI()) == "/hold"
-	h.echoHandler.ServeRequest(exchange)
+	h.echoHandler.serveRequest(exchange)
 	if isHeld {
 		h.exchanges <- exchange
 	}

@@ -14,21 +14,12 @@ type Account struct {
 	ReservedConnections atomic.Int64
 
 	connectionCount, outputBytes atomic.Int64
-	bodies, errors               pacer
+	bodies                       pacer
 }
 
 // SetAccount charges the connection and its unread output to account, or to the anonymous
-// account if that is nil. Call it once from ServeRequest. It may wait if the previous request
-// failed and was of the same account: a proxy sends many accounts' requests on one connection.
-func (c *Conn) SetAccount(account *Account) {
-	account = cmp.Or(account, &c.server.anonymous)
-	c.chargeConnection(account)
-	c.wasThrottled = false
-	if c.failedAccount == account {
-		c.throttle(&account.errors, 1, c.server.AccountErrorsPerSecond)
-	}
-	c.failedAccount = nil
-}
+// account if that is nil. Call it once from ServeHead.
+func (c *Conn) SetAccount(account *Account) { c.chargeConnection(cmp.Or(account, &c.server.anonymous)) }
 
 func (c *Conn) chargeConnection(account *Account) {
 	c.mutex.Lock()

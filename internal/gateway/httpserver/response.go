@@ -14,7 +14,7 @@ const maxPooledOutputBytes = 64 << 10
 var outputPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // WriteResponse buffers a whole response and ends the exchange. headers holds
-// complete lines. Before the body is read, only ServeRequest may call it.
+// complete lines. Before the body is read, only the handler may call it.
 func (c *Conn) WriteResponse(status int, headers, body []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

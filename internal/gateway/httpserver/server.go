@@ -35,12 +35,19 @@ const (
 	evictionDivisor = 128
 )
 
-// Handler serves requests. Both methods may run on the event loop, and may block only in ReadBody.
+// Handler serves requests. Its methods may run on the event loop, and must not block.
 type Handler interface {
-	// ServeRequest starts an exchange, which any goroutine ends with WriteResponse or EndStream.
-	ServeRequest(Exchange)
+	// ServeHead starts an exchange, which any goroutine ends with WriteResponse or EndStream. It returns nil if it has
+	// answered the request, whose body is then discarded.
+	ServeHead(Exchange) BodyHandler
 	// RefuseRequest answers a request whose header could not be read.
 	RefuseRequest(Exchange, error)
+}
+
+// BodyHandler continues an exchange after ServeHead.
+type BodyHandler interface {
+	// ServeBody may block only in ReadBody. It runs on the event loop if that will not wait.
+	ServeBody()
 }
 
 // Server accepts connections. Set the exported fields before Serve.
@@ -60,10 +67,8 @@ type Server struct {
 	// MaxAccountOutputBytes limits the output that one account's clients have not
 	// yet read. A connection that would exceed it is closed.
 	MaxAccountOutputBytes int64
-	// AccountBytesPerSecond paces the reading of one account's large bodies, and
-	// AccountErrorsPerSecond that of its requests that follow its error response on
-	// the same connection. 0 is no limit.
-	AccountBytesPerSecond, AccountErrorsPerSecond int
+	// AccountBytesPerSecond paces the reading of one account's large bodies. 0 is no limit.
+	AccountBytesPerSecond int
 
 	start time.Time
 	// elapsed is a coarse monotonic clock that the sweep advances.
@@ -167,10 +172,11 @@ func (s *Server) sweep(sinceStart time.Duration) {
 	s.elapsed.Store(int64(now))
 	s.refreshDate()
 	timeouts := [...]time.Duration{
-		phaseIdle:     idleTimeout,
-		phaseAccepted: s.ReadTimeout,
-		phaseReading:  s.ReadTimeout,
-		phaseClosing:  lingerTimeout,
+		phaseIdle:       idleTimeout,
+		phaseAccepted:   s.ReadTimeout,
+		phaseReading:    s.ReadTimeout,
+		phaseDiscarding: s.ReadTimeout,
+		phaseClosing:    lingerTimeout,
 	}
 	if s.closesIdle.Load() {
 		timeouts[phaseIdle], timeouts[phaseAccepted] = sweepInterval, sweepInterval

@@ -21,6 +21,11 @@ import (
 
 const testBodyLimit = 100
 
+// bodyFunc is a BodyHandler.
+type bodyFunc func()
+
+func (serve bodyFunc) ServeBody() { serve() }
+
 // echoHandler echoes each body from another goroutine. /hold never answers,
 // /refuse leaves the body unread, and /stream sends more than an account may buffer.
 type echoHandler struct {
@@ -47,7 +52,15 @@ func (*echoHandler) RefuseRequest(conn Exchange, err error) {
 	conn.Flush()
 }
 
-func (h *echoHandler) ServeRequest(conn Exchange) {
+func (h *echoHandler) ServeHead(conn Exchange) BodyHandler {
+	if string(conn.GetHeader().RequestURI()) == "/refuse" {
+		h.serveRequest(conn)
+		return nil
+	}
+	return bodyFunc(func() { h.serveRequest(conn) })
+}
+
+func (h *echoHandler) serveRequest(conn Exchange) {
 	conn.SetAccount(&h.accounts[len(conn.GetHeader().Peek("Account"))])
 	path := string(conn.GetHeader().RequestURI())
 	body, err := []byte(nil), errors.New("refused")
@@ -115,13 +128,12 @@ func startServerWithLimit(
 		return time.Hour
 	})
 	server := &Server{
-		Handler:                handler,
-		Loop:                   loop,
-		Logger:                 slog.Default(),
-		MaxConnections:         maxConnections,
-		ReadTimeout:            readTimeout,
-		MaxAccountOutputBytes:  1 << 20,
-		AccountErrorsPerSecond: 100,
+		Handler:               handler,
+		Loop:                  loop,
+		Logger:                slog.Default(),
+		MaxConnections:        maxConnections,
+		ReadTimeout:           readTimeout,
+		MaxAccountOutputBytes: 1 << 20,
 	}
 	for _, apply := range options {
 		apply(server)
@@ -301,26 +313,12 @@ func TestUnreadRequestIsNotEvicted(t *testing.T) {
 }
 
 func TestLargeUnreadBodyClosesTheConnection(t *testing.T) {
-	c := startServer(t, time.Minute).connect(formatPost("/refuse", "", strings.Repeat("x", minThrottledBytes)))
+	c := startServer(t, time.Minute).connect(formatPost("/refuse", "", strings.Repeat("x", maxKeptDiscardBytes+1)))
 	response, err := http.ReadResponse(c.reader, nil)
 	require.NoError(t, err)
 	require.NoError(t, response.Body.Close())
 	require.True(t, response.Close)
 	c.requireClosed()
-}
-
-func TestErrorPacesOnlyItsOwnAccountOnASharedConnection(t *testing.T) {
-	f := startServer(t, time.Minute)
-	c := f.connect(formatPost("/refuse", "", "a") + formatPost("/", "Account: 1\r\n", "b"))
-	c.requireResponse(400, "")
-	c.requireResponse(200, "b")
-	require.Zero(t, f.handler.accounts[0].errors.next.Load())
-
-	c.send(formatPost("/refuse", "", "c") + formatPost("/", "", "d"))
-	c.requireResponse(400, "")
-	c.requireResponse(200, "d")
-	require.NotZero(t, f.handler.accounts[0].errors.next.Load())
-	require.Zero(t, f.handler.accounts[1].errors.next.Load())
 }
 
 func TestDrainClosesIdleConnections(t *testing.T) {

@@ -44,7 +44,11 @@ type ageHandler struct {
 	onBody func(Exchange)
 }
 
-func (h *ageHandler) ServeRequest(conn Exchange) {
+func (h *ageHandler) ServeHead(conn Exchange) BodyHandler {
+	return bodyFunc(func() { h.serveRequest(conn) })
+}
+
+func (h *ageHandler) serveRequest(conn Exchange) {
 	conn.SetAccount(nil)
 	if _, err := conn.ReadBody(1<<20, h); err == nil {
 		h.onBody(conn)

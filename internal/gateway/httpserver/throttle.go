@@ -35,41 +35,31 @@ func (p *pacer) reserve(now, cost time.Duration) (delay time.Duration, reserved 
 	}
 }
 
-// isBehind reports whether the next work would have to wait.
-func (p *pacer) isBehind(now time.Duration) bool { return time.Duration(p.next.Load()) > now }
-
-// throttle waits until the account may do amount units of work at rate units a
-// second, which is unlimited if 0. It reports false, after a short wait, if the
-// account is too far behind.
-func (c *Conn) throttle(pacer *pacer, amount, rate int) bool {
-	if rate == 0 {
+// throttleBody waits until the account may read byteCount bytes of a large body. It reports false if the account is
+// too far behind.
+func (c *Conn) throttleBody(byteCount int) bool {
+	if byteCount < minThrottledBytes {
 		return true
 	}
-	delay, reserved := pacer.reserve(time.Since(c.server.start), time.Duration(amount)*time.Second/time.Duration(rate))
-	if !reserved {
-		delay = lingerTimeout
-	}
-	if delay > 0 && !c.socket.IsServing() { // The event loop starts a request only while the pacer is not behind.
+	delay, isReserved := c.server.reserveBandwidth(c.socket.account.Load(), byteCount)
+	if isReserved && delay > 0 && !c.socket.IsServing() {
 		previous, _ := c.getPhase()
 		c.setPhase(phaseServing) // the wait does not count against ReadTimeout
-		c.wasThrottled = true
 		time.Sleep(delay)
 		c.setPhase(previous)
 	}
-	return reserved
+	return isReserved
 }
 
-func (c *Conn) throttleBody(byteCount int) bool {
-	return byteCount < minThrottledBytes ||
-		c.throttle(&c.socket.account.Load().bodies, byteCount, c.server.AccountBytesPerSecond)
+func (s *Server) reserveBandwidth(account *Account, byteCount int) (delay time.Duration, isReserved bool) {
+	if s.AccountBytesPerSecond == 0 {
+		return 0, true
+	}
+	cost := time.Duration(byteCount) * time.Second / time.Duration(s.AccountBytesPerSecond)
+	return account.bodies.reserve(time.Since(s.start), cost)
 }
 
 // ThrottleParsing waits as for byteCount more bytes of body. It reports false if the account is too far behind.
 func (c *Conn) ThrottleParsing(byteCount int) bool { return c.throttleBody(byteCount) }
 
 func (s *stream) ThrottleParsing(byteCount int) bool { return s.throttleBody(byteCount) }
-
-// WasThrottled reports whether a limit of its account has delayed the current request.
-func (c *Conn) WasThrottled() bool { return c.wasThrottled }
-
-func (s *stream) WasThrottled() bool { return s.wasThrottled }

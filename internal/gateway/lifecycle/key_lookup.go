@@ -88,3 +88,8 @@ func (m *Machine) takeUnheldKey(request *Request) bool {
 	delete(m.unheldKeys, key)
 	return isUnheld
 }
+
+// isKeyUnheld is takeUnheldKey without its effect.
+func (m *Machine) isKeyUnheld(request *Request) bool {
+	return len(m.unheldKeys) > 0 && m.unheldKeys[request.getKey()] != 0
+}

@@ -123,7 +123,7 @@ type Machine struct {
 	duplicates map[ticketKey]*duplicateHolds
 	delay      delayMeter
 	loss       lossMeter
-	backlog    inputBacklog
+	headroom   headroomController
 
 	// uncounted holds the times of RecordUncounted that no session has yet, or is nil.
 	uncounted *timeSpan

@@ -169,18 +169,6 @@ func TestJitterShedsNothing(t *testing.T) {
 	}
 }
 
-func TestSocketBacklogShedsBestEffortAtOnce(t *testing.T) {
-	h := newHarness(t, 1, RouteAuto)
-	for range backloggedQuota / 2 {
-		h.submitAged(bestEffortTenant, 2*h.targetDelay)
-	}
-	h.submitAged(assuredTenant, 2*h.targetDelay)
-	h.submitAged(lightTenant, 2*h.targetDelay)
-	h.submitAged(bestEffortTenant, h.targetDelay)
-	require.Empty(t, h.finished)
-	require.Equal(t, EndShed, h.submitAged(bestEffortTenant, 2*h.targetDelay).EndReason)
-}
-
 func TestDelayShowsStallsWithoutTrafficAndRecovers(t *testing.T) {
 	h := newHarness(t, 1, RouteAuto)
 	for range 20 {

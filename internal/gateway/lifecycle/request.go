@@ -65,8 +65,6 @@ type Request struct {
 	HasLeft  bool
 	// SharesConnection says that InputAge may be that of a later request on the same HTTP/2 connection.
 	SharesConnection bool
-	// WasThrottled says that InputAge includes a wait for a limit of the request's own tenant.
-	WasThrottled bool
 	// Wait is how long a lookup or cancellation waits for the ticket to close.
 	Wait time.Duration
 	// Timing is nil unless the caller samples the request for GetHops.
@@ -117,8 +115,10 @@ type Request struct {
 	phase           phase
 	quota           *quota // nil unless the request counts in one
 	lookup          lookupState
-	inWaiting       bool
-	abandoned       bool
+	// hasHeadroom says that ScreenHead has counted the request as best-effort work.
+	hasHeadroom bool
+	inWaiting   bool
+	abandoned   bool
 	// statedEpoch is the last epoch of the session that has stated the attempt or its hold.
 	statedEpoch uint64
 	// isEvicted, with abandoned, says that the gateway ended the connection, and not the client.

@@ -85,6 +85,12 @@ type shedHint struct {
 	plansVersion uint64
 }
 
+// isFloorFull reports whether the leader has stated that the contract's floor is used up in window.
+func (m *Machine) isFloorFull(key poolKey, window protocol.Window) bool {
+	hint := m.shedHints[key]
+	return hint.floorFull && hint.window == window && hint.plansVersion == m.catalog.PlansVersion
+}
+
 // classifyAttempt reports whether the gateway sheds the request.
 // Unless it may be in-floor, it otherwise enters a quota.
 func (m *Machine) classifyAttempt(request *Request) (isShed bool) {
@@ -93,8 +99,7 @@ func (m *Machine) classifyAttempt(request *Request) (isShed bool) {
 	hint := m.shedHints[poolKey{attempt.Tenant, attempt.Model}]
 	if contract := m.catalog.Plans.FindPlan(window).FindContract(attempt.Tenant, attempt.Model); contract != nil {
 		request.FloorRPS, request.contractDeadline = contract.FloorRPS, contract.Deadline
-		isFull := hint.floorFull && hint.window == window && hint.plansVersion == m.catalog.PlansVersion
-		if contract.Covers(attempt.Size) && !isFull {
+		if contract.Covers(attempt.Size) && !m.isFloorFull(poolKey{attempt.Tenant, attempt.Model}, window) {
 			return false
 		}
 	}
@@ -104,6 +109,7 @@ func (m *Machine) classifyAttempt(request *Request) (isShed bool) {
 	request.Status.ShedFor = max(hint.until-m.now, 0)
 	s := request.session
 	if request.Status.ShedFor == 0 && !request.OverBudget &&
+		(request.hasHeadroom || m.takeHeadroom(attempt.Tenant, len(request.Body))) &&
 		s.attemptQuota.addRequest(request, m.getAttemptLimit(request)) {
 		return false
 	}
@@ -111,16 +117,11 @@ func (m *Machine) classifyAttempt(request *Request) (isShed bool) {
 }
 
 // getAttemptLimit returns the limit on the shard's undecided best-effort attempts under which request must fit.
-// It is the only test for overload: do requests wait too long in their sockets, or would this one for credit?
 func (m *Machine) getAttemptLimit(request *Request) int {
 	s := request.session
 	switch {
 	case request.InputAge >= m.config.DecisionTimeout, request.Attempt.Stream && m.outputDelay > MaxOutputDelay:
 		return 0
-	case m.isSaturated() && s.attemptQuota.countByTenant[request.Attempt.Tenant] > 0:
-		return 0
-	case m.isSaturated() || request.InputAge > m.targetDelay:
-		return backloggedQuota
 	case m.uptime-s.repliedAt >= m.config.DecisionTimeout: // In an outage the answer is guard_unavailable.
 		return maxQuota
 	case m.isCreditFalling(s):

@@ -246,7 +246,6 @@ func (m *Machine) handleDecision(request *Request, update *protocol.Update) {
 		m.finishRequest(request, EndAnswered)
 		return
 	}
-	m.recordInputAge(request)
 	request.phase = phaseHolding
 	m.output.Admit(request)
 	if isOpen(update.State) {

@@ -31,9 +31,8 @@ var hopNames = [HopCount]string{"socket", "admission_flush", "admission_trip", "
 // String returns the hop's label in metrics.
 func (h Hop) String() string { return hopNames[h] }
 
-// Timing holds the times that only a sampled request records. The caller sets SocketWait.
+// Timing holds the times that only a sampled request records.
 type Timing struct {
-	SocketWait time.Duration
 	// Each monotonic time is 0 until it is reached.
 	attemptSentAt, resultAt, reportSentAt, closedAt time.Duration
 }
@@ -46,7 +45,7 @@ func (r *Request) GetHops() (hops [HopCount]time.Duration, isComplete bool) {
 		return hops, false
 	}
 	return [HopCount]time.Duration{
-		HopSocket:         timing.SocketWait,
+		HopSocket:         r.InputAge,
 		HopAdmissionFlush: timing.attemptSentAt - r.ReceivedAt,
 		HopAdmissionTrip:  r.DecidedAt - timing.attemptSentAt,
 		HopLeaderQueue:    r.AssignedAt - r.DecidedAt,

@@ -12,7 +12,7 @@ import (
 func TestEachDelayAppearsInItsOwnHop(t *testing.T) {
 	const millisecond = time.Millisecond
 	h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
-	request.Timing = &Timing{SocketWait: 7 * millisecond}
+	request.Timing, request.InputAge = &Timing{}, 7*millisecond
 	h.submit(request)
 	h.runFor(100 * millisecond)
 	h.assign(request, 1, 1)

@@ -2,6 +2,13 @@ package eventloop
 
 import "time"
 
+const (
+	// maxJiffy is the coarsest resolution of the kernel's TCP timestamps.
+	maxJiffy = 10 * time.Millisecond
+	// MaxInputAgeError is the most by which the result of MeasureInputAge is too low.
+	MaxInputAgeError = 2 * maxJiffy
+)
+
 // discardBuffer is the target of every Discard. Linux does not write to it, and nothing reads it.
 var discardBuffer [readBudgetBytes]byte
 

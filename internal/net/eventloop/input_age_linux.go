@@ -7,29 +7,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxJiffy is the coarsest resolution of the kernel's TCP timestamps.
-const maxJiffy = 10 * time.Millisecond
-
 // MeasureInputAge returns a lower bound on the time since the kernel last received data on the
 // socket, and whether the peer has closed it since. It costs a system call.
 func (s *Socket) MeasureInputAge() (age time.Duration, isPeerClosed bool) {
-	age, isPeerClosed = s.readInputAge()
-	return max(age-maxJiffy, 0), isPeerClosed
-}
-
-// EstimateInputWait returns the time since the kernel last received data on the socket, in whole
-// kernel ticks of 1 to 10 ms, so only the mean of many values is exact. It costs a system call.
-func (s *Socket) EstimateInputWait() time.Duration {
-	age, _ := s.readInputAge()
-	return age
-}
-
-func (s *Socket) readInputAge() (age time.Duration, isPeerClosed bool) {
 	var info unix.TCPInfo
 	if !s.readTCPInfo(&info) {
 		return 0, false
 	}
-	return time.Duration(info.Last_data_recv) * time.Millisecond, info.State != unix.BPF_TCP_ESTABLISHED
+	return max(time.Duration(info.Last_data_recv)*time.Millisecond-maxJiffy, 0), info.State != unix.BPF_TCP_ESTABLISHED
 }
 
 // readTCPInfo reports false for a closed socket.

@@ -132,6 +132,16 @@ func (p *Plan) FindContract(tenant protocol.TenantID, model protocol.ModelID) *C
 	return &p.Contracts[index]
 }
 
+// FindContracts returns the tenant's contracts.
+func (p *Plan) FindContracts(tenant protocol.TenantID) []Contract {
+	rest := p.Contracts[sort.Search(len(p.Contracts), func(index int) bool { return p.Contracts[index].Tenant >= tenant }):]
+	count := 0
+	for count < len(rest) && rest[count].Tenant == tenant {
+		count++
+	}
+	return rest[:count]
+}
+
 // Plans are the recent, current and scheduled plans, in order of From.
 type Plans []Plan
 

@@ -1,0 +1,138 @@
+package lifecycle
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+// The headroom controller limits the processor time that best-effort requests take from a gateway. Its input is how long
+// requests wait between the kernel and the gateway, which rises whether the time goes to requests, to streams, to other
+// processes or to the host. Its output is a limit on recent best-effort work, which tenants share max-min fairly.
+// journal/gateway-headroom.md has the measurements.
+
+const (
+	// The mean wait should stay below the target delay over waitsPerTargetDelay: a request passes its gateway four times.
+	waitsPerTargetDelay = 4
+	// A wait counts as at most maxWaitPressure targets, so that a few old requests do not pass for a queue.
+	maxWaitPressure = 3
+	// waitMeanTime is the time constant of the mean waits. priorWaitCount waits of 0 are part of each.
+	waitMeanTime   = 50 * time.Millisecond
+	priorWaitCount = 4
+	// workDecayTime is the time constant of the work, and the least time in which the limit changes by a factor of e.
+	workDecayTime = 100 * time.Millisecond
+	// limitStepInterval is the least time between two changes of the limit.
+	limitStepInterval = 2 * time.Millisecond
+
+	// Work is counted in requests. bytesPerWorkUnit of a body cost as much as one.
+	bytesPerWorkUnit = 32 << 10
+	// minWorkLimit is about 1% of a core.
+	minWorkLimit = 16
+	// Unless contracts or streams wait, the limit leaves a unit of work for every headsPerWorkUnit requests. A flood that
+	// exceeds even the rate of refusals then leaves the other tenants that much.
+	headsPerWorkUnit = 16
+	// A tenant of weight 1 may have workPerFreeUnit times the work that remains free.
+	workPerFreeUnit = 4
+	// The limit ends when it exceeds the work by releaseFactor.
+	releaseFactor = 4
+)
+
+// decayingSum is a sum whose terms lose a factor of e in each time constant.
+type decayingSum struct {
+	value     float64
+	updatedAt time.Duration
+}
+
+func (s *decayingSum) decayTo(now, timeConstant time.Duration) float64 {
+	s.value *= math.Exp(-float64(now-s.updatedAt) / float64(timeConstant))
+	s.updatedAt = now
+	return s.value
+}
+
+// waitMeter has the recent waits, in units of the target.
+type waitMeter struct{ sum, count decayingSum }
+
+func (w *waitMeter) addWait(pressure float64) {
+	w.sum.value += min(pressure, maxWaitPressure)
+	w.count.value++
+}
+
+func (w *waitMeter) getPressure(now time.Duration) float64 {
+	return w.sum.decayTo(now, waitMeanTime) / (w.count.decayTo(now, waitMeanTime) + priorWaitCount)
+}
+
+type headroomController struct {
+	// contractWaits has the requests that may be in-floor, and allWaits every request.
+	contractWaits, allWaits waitMeter
+	work                    decayingSum
+	// limit is 0 while there is none. workByTenant is kept only under a limit.
+	limit        float64
+	workByTenant map[protocol.TenantID]decayingSum
+	nextExpiry   time.Duration
+}
+
+// recordWait takes the time for which a request's head has waited.
+func (m *Machine) recordWait(wait time.Duration, mayBeInFloor bool) {
+	m.updateWorkLimit()
+	pressure := waitsPerTargetDelay * float64(wait) / float64(m.targetDelay)
+	m.headroom.allWaits.addWait(pressure)
+	if mayBeInFloor {
+		m.headroom.contractWaits.addWait(pressure)
+	}
+}
+
+// updateWorkLimit integrates the pressure, which is 1 at the target. From 2 on, the limit falls as fast as the work
+// decays, which stops the heavy tenants.
+func (m *Machine) updateWorkLimit() {
+	c := &m.headroom
+	elapsed := m.now - c.work.updatedAt
+	if elapsed < limitStepInterval {
+		return
+	}
+	urgentPressure := c.contractWaits.getPressure(m.now)
+	pressure := max(urgentPressure, c.allWaits.getPressure(m.now))
+	work := c.work.decayTo(m.now, workDecayTime)
+	if pressure <= 1 && c.limit == 0 {
+		return
+	}
+	minLimit := float64(minWorkLimit)
+	if urgentPressure <= 1 {
+		minLimit += c.allWaits.count.value * float64(workDecayTime/waitMeanTime) / headsPerWorkUnit
+	}
+	if effectiveLimit := work + work/workPerFreeUnit; pressure > 1 { // A higher limit would take long to have an effect.
+		c.limit = min(cmp.Or(c.limit, effectiveLimit), effectiveLimit)
+	}
+	c.limit = max(c.limit*math.Exp(max(1-pressure, -1)*float64(elapsed)/float64(workDecayTime)), minLimit)
+	if pressure <= 1 && c.limit > releaseFactor*max(work, minLimit) {
+		c.limit, c.workByTenant = 0, nil
+	} else if m.now >= c.nextExpiry {
+		c.nextExpiry = m.now + expiryInterval
+		maps.DeleteFunc(c.workByTenant, func(_ protocol.TenantID, sum decayingSum) bool {
+			return m.now-sum.updatedAt > expiryInterval
+		})
+	}
+}
+
+// takeHeadroom counts a best-effort request with a body of byteCount bytes, and reports false instead if it must be shed.
+func (m *Machine) takeHeadroom(tenant protocol.TenantID, byteCount int) bool {
+	m.updateWorkLimit()
+	c := &m.headroom
+	cost := 1 + float64(byteCount)/bytesPerWorkUnit
+	if c.limit != 0 {
+		own := c.workByTenant[tenant]
+		weight := float64(max(m.catalog.GetTenant(tenant).Weight, 1))
+		if own.decayTo(m.now, workDecayTime) >= weight*workPerFreeUnit*(c.limit-c.work.value) {
+			return false
+		}
+		if c.workByTenant == nil {
+			c.workByTenant = map[protocol.TenantID]decayingSum{}
+		}
+		own.value += cost
+		c.workByTenant[tenant] = own
+	}
+	c.work.value += cost
+	return true
+}
