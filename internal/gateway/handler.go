@@ -182,9 +182,9 @@ func (x *exchange) refuseUnknownName(failure *apiError) *apiError {
 	return failure
 }
 
-func (x *exchange) newModelNotFound(name string) *apiError {
-	return x.refuseUnknownName(&apiError{http.StatusNotFound, "model_not_found", "model",
-		fmt.Sprintf("the model %.*q does not exist; GET /v1/models lists the models", maxQuotedRunes, name)})
+func newModelNotFound(name string) *apiError {
+	return &apiError{http.StatusNotFound, "model_not_found", "model",
+		fmt.Sprintf("the model %.*q does not exist; GET /v1/models lists the models", maxQuotedRunes, name)}
 }
 
 func (x *exchange) readRequestID() *apiError {
@@ -238,8 +238,9 @@ func (x *exchange) readBody() *apiError {
 // contracts.
 func (x *exchange) guessModel(bodyStart []byte) protocol.ModelID {
 	current := x.view.catalog
-	if model := current.FindModel(gjson.GetBytes(bodyStart, "model").Str); model != nil {
-		return model.ID
+	name := gjson.GetBytes(bodyStart, "model").Str
+	if pool := current.ResolveModel(x.Attempt.Tenant, name, x.Attempt.RequestID).Pool; pool != 0 {
+		return pool
 	} else if x.account.floorRPS.Load() == 0 {
 		return 0
 	}
@@ -324,7 +325,6 @@ func (x *exchange) submitInference() *apiError {
 	}
 	summary, failure := summarizeBody(x.Body, x.Endpoint)
 	x.Async = prefersAsync(header.PeekAll("Prefer"))
-	model := x.view.catalog.FindModel(summary.model)
 	switch {
 	case failure != nil:
 		return failure
@@ -335,10 +335,9 @@ func (x *exchange) submitInference() *apiError {
 			"stream",
 			"a stream needs HTTP/1.1 or later: over HTTP/1.0 a truncated stream looks complete",
 		)
-	case model == nil:
-		return x.newModelNotFound(summary.model)
+	case !x.ResolveModel(x.view.catalog, summary.model):
+		return x.refuseUnknownName(newModelNotFound(summary.model))
 	}
-	x.Attempt.Model = model.ID
 	x.Attempt.Stream = summary.stream
 	x.Attempt.Size = summary.size
 	x.Attempt.MaxInputTokens = summary.maxInputTokens

@@ -7,7 +7,6 @@ import (
 
 	"github.com/floorguard/floorguard/internal/gateway/allowance"
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 type listObject[T any] struct {
@@ -89,26 +88,23 @@ func (x *exchange) serveFromCatalog(value any) *apiError {
 	return nil
 }
 
-func newModelObject(model *catalog.Model) modelObject {
-	return modelObject{ID: model.Name, Object: "model", OwnedBy: "floorguard"}
+func newModelObject(name string) modelObject {
+	return modelObject{ID: name, Object: "model", OwnedBy: "floorguard"}
 }
 
 func (x *exchange) serveModels() *apiError {
 	list := listObject[modelObject]{"list", []modelObject{}}
-	for _, model := range x.view.catalog.Models {
-		if !model.IsPlaceholder() {
-			list.Data = append(list.Data, newModelObject(&model))
-		}
+	for _, name := range x.view.catalog.ListModelNames(x.Attempt.Tenant) {
+		list.Data = append(list.Data, newModelObject(name))
 	}
 	return x.serveFromCatalog(list)
 }
 
 func (x *exchange) serveModel(name string) *apiError {
-	model := x.view.catalog.FindModel(name)
-	if model == nil {
-		return x.newModelNotFound(name)
+	if x.view.catalog.ResolveModel(x.Attempt.Tenant, name, nil).Pool == 0 {
+		return x.refuseUnknownName(newModelNotFound(name))
 	}
-	return x.serveFromCatalog(newModelObject(model))
+	return x.serveFromCatalog(newModelObject(name))
 }
 
 func (x *exchange) serveContracts() *apiError {
@@ -118,7 +114,7 @@ func (x *exchange) serveContracts() *apiError {
 			byteRate, _ := allowance.GetByteRate(&contract)
 			list.Data = append(
 				list.Data,
-				contractObject{getModelName(state, contract.Model), contract.FloorRPS, contract.ReservedRPS,
+				contractObject{state.GetModelName(contract.Model), contract.FloorRPS, contract.ReservedRPS,
 					contract.Deadline.Milliseconds(), contract.Burst, contract.MaxRequestBytes, contract.MaxRequestTokens, byteRate},
 			)
 		}
@@ -126,20 +122,17 @@ func (x *exchange) serveContracts() *apiError {
 	return x.serveFromCatalog(list)
 }
 
-// getModelName returns an empty name for a model that is newer than the catalog.
-func getModelName(state *catalog.Catalog, id protocol.ModelID) string {
-	if model := state.GetModel(id); model != nil {
-		return model.Name
-	}
-	return ""
-}
-
 func (x *exchange) renderUsage() []byte {
 	state, rows := x.gateway.view.Load().catalog, []usageRow{}
 	var totals protocol.Usage
+	indexes := map[usageRow]int{}
 	for _, row := range x.Usage {
-		rows = append(rows, usageRow{getModelName(state, row.Model), row.Class.String(), usageTotals(row.Usage)})
 		totals.Merge(row.Usage)
+		key := usageRow{Model: state.GetModelName(row.Model), Class: row.Class.String()}
+		if _, exists := indexes[key]; !exists { // An adapter gets a new ID when its definition changes.
+			indexes[key], rows = len(rows), append(rows, key)
+		}
+		(*protocol.Usage)(&rows[indexes[key]].usageTotals).Merge(row.Usage)
 	}
 	return encodeJSON(struct {
 		Name string `json:"name"`

@@ -262,6 +262,8 @@ func (x *exchange) findFailure() *apiError {
 		return errOverloaded
 	case x.EndReason == lifecycle.EndRevoked:
 		return errInvalidKey
+	case x.EndReason == lifecycle.EndModelNotFound:
+		return newModelNotFound(x.ModelName)
 	case x.EndReason != lifecycle.EndAnswered:
 		return errUnavailable
 	case x.Kind == lifecycle.KindUsage:

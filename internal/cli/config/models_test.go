@@ -31,6 +31,11 @@ func TestInvalidModelsAreRefused(t *testing.T) {
 		"{name: a, token_weights: {output: -1}}":      "from 0 to 1000, got -1",
 		"{name: a, token_weights: {output: 0}}":       "must be positive",
 		"{name: a, token_weights: {cached_input: 2}}": "cached_input at most input",
+		"{name: a, tenants: }":                        "tenants is empty",
+		"{name: a, routes: {b: 0}}":                   "a positive weight",
+		"{name: a, routes: {b: 1}, pool: c}":          "exclude each other",
+		"{name: a, backend_name: b}":                  "backend_name needs another model as pool",
+		"{name: a, pool: b, token_weights: {}}":       "belongs in the entry of the pool",
 		"{name: a}, {name: a}":                        `duplicate model "a"`,
 		"{}":                                          "model name must have",
 	} {

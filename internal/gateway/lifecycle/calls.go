@@ -145,7 +145,7 @@ func (w *WorkerClient) startCall(request *Request) {
 	}
 	var link *Link
 	switch {
-	case worker == nil && id > w.catalog.LastWorkerID:
+	case worker == nil && id > w.catalog.LastWorkerID, w.isAdapterUnknown(request):
 		w.retryCall(request, 0)
 		return
 	case worker == nil && isFetch: // The catalog lists a worker until its request IDs have expired.
@@ -215,6 +215,7 @@ func (w *WorkerClient) sendDispatch(request *Request, body []byte) {
 		Size:           request.Attempt.Size,
 		MaxInputTokens: request.Attempt.MaxInputTokens,
 		Trace:          request.Trace,
+		Model:          w.getModelNames(request),
 		Body:           body,
 		Acks:           call.link.acks.take(),
 	}

@@ -30,6 +30,8 @@ const (
 	EndShed
 	// EndRevoked means that the key was revoked while the request waited for a fresh catalog.
 	EndRevoked
+	// EndModelNotFound means that the fresh catalog for which the request waited denies its model.
+	EndModelNotFound
 )
 
 type phase uint8
@@ -55,6 +57,8 @@ type Request struct {
 	Endpoint protocol.Endpoint
 	Trace    protocol.TraceContext
 	Body     []byte
+	// ModelName is the model that Body names. ResolveModel sets it.
+	ModelName string
 	// Async marks a request whose client needs the ticket but not the output.
 	Async bool
 	// OverBudget marks a request for which the best-effort memory pool has no room.

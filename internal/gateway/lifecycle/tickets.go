@@ -250,6 +250,7 @@ func (m *Machine) handleDecision(request *Request, update *protocol.Update) {
 	m.output.Admit(request)
 	if isOpen(update.State) {
 		if update.Replayed {
+			request.adoptTicketModel(update)
 			m.addDuplicate(request)
 		}
 		if m.releaseExcessDuplicate(request) {
@@ -391,7 +392,7 @@ func (m *Machine) tickUndecided(request *Request) {
 	if request.phase <= phaseUndecided && m.now >= request.deadline && m.uptime >= request.minExpiryUptime {
 		m.finishRequest(request, m.getExpiryReason(request))
 	} else if request.phase == phaseParked && m.isFresh() {
-		m.startRequest(request)
+		m.resumeRequest(request)
 	}
 	m.queueReplicaQuery(request)
 }

@@ -69,7 +69,8 @@ func (s *server) buildApplyResult(
 	body ApplyRequest,
 	before, after *catalog.Catalog,
 ) ApplyResult {
-	return ApplyResult{Changes: listChanges(before, after), Warnings: listWarnings(body, after),
+	warnings := append(listWarnings(body, after), listModelWarnings(before, after)...)
+	return ApplyResult{Changes: listChanges(before, after), Warnings: warnings,
 		EffectiveWindow: int64(after.Plans.GetLatest().From), Time: after.Time.UTC(),
 		ZoneReport: s.reportZones(ctx, r, after)}
 }
@@ -116,10 +117,7 @@ func buildApplyCommand(body ApplyRequest, gateways []guard.GatewayContact) (cont
 		if err := current.ReplaceResultStore(body.Settings.ResultStore, change); err != nil {
 			return err
 		}
-		if err := applyModels(body, current, change); err != nil {
-			return err
-		}
-		if err := control.ApplyTenants(specs, body.Prune)(current, change); err != nil {
+		if err := applyModels(body, control.ApplyTenants(specs, body.Prune))(current, change); err != nil {
 			return err
 		}
 		after := current.Apply(change)

@@ -79,7 +79,7 @@ func (r *shardReport) listUnknownTenants(current *catalog.Catalog) []protocol.Te
 
 // listUnknownModels is listUnknownTenants for models.
 func (r *shardReport) listUnknownModels(current *catalog.Catalog) []protocol.ModelID {
-	isKnown := func(id protocol.ModelID) bool { return current.GetModel(id) != nil }
+	isKnown := func(id protocol.ModelID) bool { return current.GetModelName(id) != "" }
 	return slices.DeleteFunc(slices.Clone(r.UnknownModels), isKnown)
 }
 

@@ -364,5 +364,10 @@ func getNextModelID(current *catalog.Catalog, change *catalog.Change) protocol.M
 	for _, model := range slices.Concat(current.Models, change.Models) {
 		lastID = max(lastID, model.ID)
 	}
+	for _, listed := range [][]catalog.ListedModel{current.ListedModels, change.ListedModels} {
+		for index := range listed {
+			lastID = max(lastID, listed[index].ID)
+		}
+	}
 	return getNextID(current, lastID)
 }

@@ -20,7 +20,7 @@ func (l *Leader) ListUnknownIDs(current *catalog.Catalog) (tenants []protocol.Te
 		if id := accounts[index].Tenant; id != 0 && current.GetTenant(id) == nil {
 			tenants = append(tenants, id)
 		}
-		if id := accounts[index].Model; id != 0 && current.GetModel(id) == nil {
+		if id := accounts[index].Model; id != 0 && current.GetModelName(id) == "" {
 			models = append(models, id)
 		}
 	}

@@ -22,7 +22,7 @@ func describeTicket(update *protocol.Update, open *ticket, state *ledger.Ticket)
 	update.Window = state.Arrival.Window()
 	update.Worker = state.Worker
 	update.Class = state.Class
-	update.Model = open.model
+	update.Model, update.Adapter = open.model, state.Adapter
 	update.Stream = state.Stream
 }
 

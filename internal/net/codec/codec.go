@@ -171,6 +171,15 @@ func FlaggedUint[T ~uint32](c *Coder, value *T, flag *bool) {
 	}
 }
 
+// OptionalUint is Uint if isPresent. Otherwise it codes nothing, and decodes 0.
+func OptionalUint[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Coder, isPresent bool, value *T) {
+	if isPresent {
+		Uint(c, value)
+	} else if c.decoding {
+		*value = 0
+	}
+}
+
 // Delta codes value as a zigzag varint of its difference from base.
 func Delta[T ~int64 | ~uint64](c *Coder, value *T, base T) {
 	if !c.decoding {

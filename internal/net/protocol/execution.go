@@ -144,6 +144,14 @@ var EndpointPaths = [...]string{"/v1/chat/completions", "/v1/completions", "/v1/
 // TraceContext holds a request's valid W3C traceparent and tracestate headers. State is empty without Parent.
 type TraceContext struct{ Parent, State string }
 
+// ModelNames is zero for a request that names the worker's own model.
+type ModelNames struct {
+	// Requested is the name in the request, and so in its response.
+	Requested string
+	// Adapter is the model server's name for what serves the request, or empty for the worker's own model.
+	Adapter string
+}
+
 // Dispatch (gateway to worker) starts an assignment or attaches to it; sending it again is safe. The
 // worker answers on the same connection with a Chunk for each addition to a stream, and with one Result
 // as soon as the job ends. The gateway reads whatever output these leave out (output.go).
@@ -170,6 +178,7 @@ type Dispatch struct {
 	// MaxInputTokens is that of the Attempt.
 	MaxInputTokens uint32
 	Trace          TraceContext
+	Model          ModelNames
 	Body           []byte
 	// Acks are about earlier requests. They are here to save a message.
 	Acks []Ack
@@ -187,7 +196,15 @@ func (d *Dispatch) Code(c *codec.Coder) {
 	codec.Uint(c, &d.Endpoint)
 	hasTrace := d.Trace.Parent != ""
 	hasInputs := d.MaxInputTokens != 0
-	codec.Flags(c, &d.Stream, &hasTrace, &d.ReportsOutcome, &d.IsKeyless, &d.IsGatewaySlow, &d.IsAwaited, &hasInputs)
+	hasModel := d.Model.Requested != ""
+	codec.Flags(c, &d.Stream, &hasTrace, &d.ReportsOutcome, &d.IsKeyless, &d.IsGatewaySlow, &d.IsAwaited, &hasInputs,
+		&hasModel)
+	if hasModel {
+		codec.String(c, &d.Model.Requested)
+		codec.String(c, &d.Model.Adapter)
+	} else if c.IsDecoding() {
+		d.Model = ModelNames{}
+	}
 	d.Size.Code(c)
 	if hasInputs {
 		codec.Uint(c, &d.MaxInputTokens)

@@ -139,6 +139,8 @@ type Attempt struct {
 	// MaxInputTokens is RequestSize.GetPrefillTokens of the longest input of an embeddings request, and at least 1.
 	// It is 0 for any other request. The log does not keep it.
 	MaxInputTokens uint32
+	// Adapter is the listed model that Model's workers serve, or 0 for their own.
+	Adapter ModelID
 	// IsBatch marks an embeddings request with more than one input. The log does not keep it.
 	IsBatch bool
 	Stream  bool
@@ -164,7 +166,9 @@ func (a *Attempt) Code(c *codec.Coder) {
 	a.Size.Code(c)
 	hasRedirect := !a.Redirect.IsZero()
 	hasInputs := a.MaxInputTokens != 0
-	codec.Flags(c, &a.Stream, &a.GeneratedID, &a.Resent, &hasRedirect, &hasInputs, &a.IsBatch, &a.OpaqueID)
+	hasAdapter := a.Adapter != 0
+	codec.Flags(c, &a.Stream, &a.GeneratedID, &a.Resent, &hasRedirect, &hasInputs, &a.IsBatch, &a.OpaqueID, &hasAdapter)
+	codec.OptionalUint(c, hasAdapter, &a.Adapter)
 	if hasInputs {
 		codec.Uint(c, &a.MaxInputTokens)
 	} else if c.IsDecoding() {
@@ -530,6 +534,8 @@ type Update struct {
 	Window   Window
 	Class    Class
 	Model    ModelID
+	// Adapter is that of an open ticket. Once the ticket has closed, Model may be its adapter.
+	Adapter ModelID
 	// Replayed is set when another attempt created the ticket. Only the answer to an Attempt sets it.
 	Replayed bool
 	// Stream is set when the ticket's request asked for a stream.
@@ -575,8 +581,10 @@ func (u *Update) Code(c *codec.Coder) {
 	codec.Int(c, &u.Window)
 	codec.Uint(c, &u.Class)
 	codec.Uint(c, &u.Model)
+	hasAdapter := u.Adapter != 0
 	codec.Flags(c, &u.Replayed, &u.Stream, &u.FloorFull, &u.IsRedirected, &u.Conforming, &u.IsUnsettled, &u.IsCredited,
-		&u.IsCreditPending)
+		&u.IsCreditPending, &hasAdapter)
+	codec.OptionalUint(c, hasAdapter, &u.Adapter)
 	if u.IsRedirected {
 		codec.Uint(c, &u.NextShard)
 		u.Redirect.Code(c)

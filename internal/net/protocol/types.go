@@ -20,10 +20,8 @@ import (
 type (
 	// TenantID identifies a tenant.
 	TenantID uint32
-	// ModelID identifies a pool: the workers of one model.
+	// ModelID identifies a pool, which is the workers of one model, or else an entry of the tenants file's models.
 	ModelID uint32
-	// ListedModelID identifies an entry of the tenants file's models.
-	ListedModelID uint32
 	// KeyID identifies an API key.
 	KeyID uint64
 	// WorkerID identifies one registration of a worker.

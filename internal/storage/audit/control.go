@@ -126,7 +126,7 @@ func decodeChanges(entries []wal.Entry, applied uint64) ([]controlChange, error)
 			change.GatewayRegistryStart != 0 || change.Checkpoint.TotalBytes > 0 ||
 			len(change.Settings)+len(change.Members)+len(change.Shards)+len(change.Tenants)+
 				len(change.Models)+len(change.Keys)+len(change.Workers)+len(change.RemovedWorkers)+
-				len(change.Gateways) > 0 {
+				len(change.Gateways)+len(change.ListedModels) > 0 {
 			changes, change = append(changes, controlChange{index: entry.Index, Change: change}), new(catalog.Change)
 		}
 	}
@@ -211,8 +211,8 @@ func (h *controlHistory) findTenant(name string) *catalog.Tenant {
 }
 
 func (h *controlHistory) getModelName(id protocol.ModelID) string {
-	if model := h.catalog.GetModel(id); model != nil {
-		return model.Name
+	if name := h.catalog.GetModelName(id); name != "" {
+		return name
 	}
 	return formatUnknownName(uint32(id))
 }

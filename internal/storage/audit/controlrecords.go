@@ -64,6 +64,9 @@ func describeEntities(before *catalog.Catalog, change *catalog.Change) (records 
 			records = append(records, rareRecord{"move", moving.Tenant, 0, fields})
 		}
 	}
+	for _, model := range change.ListedModels {
+		records = append(records, rareRecord{"model", 0, model.ID, listModelFields(before, change, &model, actor)})
+	}
 	for _, key := range change.Keys {
 		records = append(records, rareRecord{"key", key.Tenant, 0, []field{{"key_id", key.ID}, {"label", key.Label},
 			{"admin", key.Tenant == 0}, {"read_only", key.ReadOnly}, {"revoked", key.Revoked}, actor}})
@@ -82,6 +85,29 @@ func describeEntities(before *catalog.Catalog, change *catalog.Change) (records 
 		}
 	}
 	return records
+}
+
+// listModelFields gives tenants as null for a public model.
+func listModelFields(before *catalog.Catalog, change *catalog.Change, model *catalog.ListedModel, actor field) []field {
+	var tenants []string
+	if model.IsPrivate {
+		tenants = []string{}
+	}
+	for _, id := range model.Tenants {
+		tenant := before.GetTenant(id)
+		if index := slices.IndexFunc(change.Tenants, func(added catalog.Tenant) bool { return added.ID == id }); index >= 0 {
+			tenant = &change.Tenants[index]
+		}
+		if tenant != nil {
+			tenants = append(tenants, tenant.Name)
+		}
+	}
+	routes := map[string]uint32{}
+	for _, route := range model.Routes {
+		routes[route.Model] = route.Weight
+	}
+	return []field{{"pool", model.Pool}, {"backend_name", model.BackendName}, {"routes", routes}, {"tenants", tenants},
+		{"deleted", model.Deleted}, actor}
 }
 
 func describeRestore(restore catalog.Restore, actor field) rareRecord {

@@ -61,6 +61,7 @@ type event struct {
 
 type decisionDetail struct {
 	gateway  protocol.Incarnation
+	pool     protocol.ModelID
 	key      protocol.KeyID
 	override protocol.Override
 	proposal protocol.Proposal
@@ -216,8 +217,17 @@ func (s *scan) appendEvents(events []event, decoder *record.Decoder, source *ent
 	return events, source.wrapError(decoder.Err())
 }
 
+// getModel returns the model that serves attempt or, for a report on contracts, its pool.
+func (s *scan) getModel(attempt *protocol.Attempt) protocol.ModelID {
+	if attempt.Adapter == 0 || s.onEntry != nil {
+		return attempt.Model
+	}
+	return attempt.Adapter
+}
+
 func (s *scan) selectsAttempt(attempt *protocol.Attempt) bool {
-	return s.matches(attempt.Tenant, attempt.Model) && (s.requestID == "" || s.requestID == string(attempt.RequestID)) &&
+	return s.matches(attempt.Tenant, s.getModel(attempt)) &&
+		(s.requestID == "" || s.requestID == string(attempt.RequestID)) &&
 		(s.forExport || s.containsWindow(attempt.Arrival.Window()))
 }
 
@@ -229,7 +239,7 @@ func (s *scan) selectsCredit(credit *record.Credit, now protocol.Time) bool {
 
 func (s *scan) setDecision(target *event, decision *record.Decision, gateway protocol.Incarnation) {
 	attempt := &decision.Attempt
-	target.request = request{arrival: attempt.Arrival, size: attempt.Size, tenant: attempt.Tenant, model: attempt.Model,
+	target.request = request{arrival: attempt.Arrival, size: attempt.Size, tenant: attempt.Tenant, model: s.getModel(attempt),
 		class: decision.Class, conforming: decision.Conforming, stream: attempt.Stream,
 		outsideShare: decision.OutsideShare}
 	if decision.Cause != protocol.CodeNone {
@@ -237,6 +247,6 @@ func (s *scan) setDecision(target *event, decision *record.Decision, gateway pro
 	}
 	if s.forExport {
 		target.requestID = string(attempt.RequestID)
-		target.detail = &decisionDetail{gateway, attempt.Key, decision.Override, decision.Proposal}
+		target.detail = &decisionDetail{gateway, attempt.Model, attempt.Key, decision.Override, decision.Proposal}
 	}
 }

@@ -176,6 +176,9 @@ func (w *lineWriter) beginTicket(recordType string, e *event) {
 
 func (w *lineWriter) writeDecision(e *event) {
 	detail := e.detail.(*decisionDetail)
+	if detail.pool != e.model {
+		w.writeString("pool", w.history.getModelName(detail.pool))
+	}
 	w.writeBool("conforming", e.conforming)
 	if e.outsideShare {
 		w.writeBool("outside_share", true)

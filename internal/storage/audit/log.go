@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sort"
 	"time"
 
@@ -114,7 +115,7 @@ const (
 type filter struct {
 	from, to  protocol.Time
 	tenant    protocol.TenantID
-	model     protocol.ModelID
+	models    []protocol.ModelID // nil selects all
 	requestID string
 	after     cursor
 }
@@ -151,17 +152,20 @@ func (l *Log) resolveQuery(query Query) (filter, error) {
 		result.tenant = tenant.ID
 	}
 	if query.Model != "" {
-		model := l.control.catalog.FindModel(query.Model)
-		if model == nil {
-			return result, fmt.Errorf("model %q does not exist", query.Model)
+		for _, id := range l.control.catalog.ListBilledModelIDs() {
+			if l.control.getModelName(id) == query.Model {
+				result.models = append(result.models, id)
+			}
 		}
-		result.model = model.ID
+		if result.models == nil {
+			return result, fmt.Errorf("model %q does not exist as a pool or an adapter", query.Model)
+		}
 	}
 	return result, nil
 }
 
 func (f *filter) matches(tenant protocol.TenantID, model protocol.ModelID) bool {
-	return (f.tenant == 0 || f.tenant == tenant) && (f.model == 0 || f.model == model)
+	return (f.tenant == 0 || f.tenant == tenant) && (f.models == nil || slices.Contains(f.models, model))
 }
 
 func (f *filter) containsWindow(window protocol.Window) bool {

@@ -208,6 +208,19 @@ func (l *Log) ComputeUsage(ctx context.Context, query Query) (*Usage, error) {
 	return &Usage{period, l.listBills(sums, s.tenant)}, err
 }
 
+// mergeRows sums adjacent rows of one model name and class. An adapter gets a new ID when its definition changes.
+func mergeRows(rows []UsageRow) []UsageRow {
+	merged := rows[:0]
+	for _, row := range rows {
+		if last := len(merged) - 1; last >= 0 && merged[last].Model == row.Model && merged[last].Class == row.Class {
+			merged[last].add(row.Totals)
+		} else {
+			merged = append(merged, row)
+		}
+	}
+	return merged
+}
+
 // listBills names the bills, and adds an empty one for each selected tenant that has none.
 func (l *Log) listBills(sums bills, selected protocol.TenantID) []TenantUsage {
 	rows := map[protocol.TenantID][]UsageRow{}
@@ -229,6 +242,7 @@ func (l *Log) listBills(sums bills, selected protocol.TenantID) []TenantUsage {
 			bill.Rows,
 			func(a, b UsageRow) int { return cmp.Or(cmp.Compare(a.Model, b.Model), cmp.Compare(a.Class, b.Class)) },
 		)
+		bill.Rows = mergeRows(bill.Rows)
 		for _, row := range bill.Rows {
 			bill.add(row.Totals)
 		}

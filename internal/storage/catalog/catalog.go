@@ -240,7 +240,7 @@ type Catalog struct {
 	modelsByName  map[string]protocol.ModelID
 	keysByHash    map[SecretHash]protocol.KeyID
 	// listedModelsByName has the highest ID of each name.
-	listedModelsByName map[string]protocol.ListedModelID
+	listedModelsByName map[string]protocol.ModelID
 }
 
 // Apply returns the catalog after change, whose lists it may retain. A list that
@@ -322,7 +322,7 @@ func (c *Catalog) ApplyReusingWorkers(change *Change) *Catalog {
 	if len(change.ListedModels) > 0 {
 		next.ListedModels = merge(c.ListedModels, change.ListedModels, func(m *ListedModel) uint64 { return uint64(m.ID) })
 		next.listedModelsByName = buildIndex(next.ListedModels,
-			func(m *ListedModel) (string, protocol.ListedModelID) { return m.Name, m.ID })
+			func(m *ListedModel) (string, protocol.ModelID) { return m.Name, m.ID })
 	}
 	if len(change.Keys) > 0 {
 		next.keysByHash = buildIndex(next.Keys, func(k *Key) (SecretHash, protocol.KeyID) { return k.Hash, k.ID })

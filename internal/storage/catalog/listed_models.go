@@ -28,7 +28,8 @@ func (w *TokenWeights) Code(c *codec.Coder) {
 // ListedModel is a name that tenants request: a pool, an adapter on a pool, or an alias. A pool that is not listed is
 // a public model of its name. The Name, Pool and BackendName of an ID never change, since tickets refer to it.
 type ListedModel struct {
-	ID   protocol.ListedModelID
+	// ID is that of no pool.
+	ID   protocol.ModelID
 	Name string
 	// Pool is the name of the Model whose workers serve it. It is empty for an alias.
 	Pool string
@@ -38,7 +39,7 @@ type ListedModel struct {
 	Tenants []protocol.TenantID
 	// Routes, in order of name, are the targets of an alias.
 	Routes []Route
-	// TokenWeights applies if Pool is Name.
+	// TokenWeights are those of the pool that has this Name.
 	TokenWeights TokenWeights
 	IsPrivate    bool
 	Deleted      bool
@@ -56,7 +57,7 @@ func (m *ListedModel) Code(c *codec.Coder) {
 	codec.Flags(c, &m.IsPrivate, &m.Deleted)
 }
 
-// Route is a target of an alias, which is never an alias itself.
+// Route is a target of an alias, which is a pool or an adapter.
 type Route struct {
 	Model  string
 	Weight uint32
@@ -69,7 +70,7 @@ func (r *Route) Code(c *codec.Coder) {
 }
 
 // GetListedModel returns the listed model, deleted or not, or nil.
-func (c *Catalog) GetListedModel(id protocol.ListedModelID) *ListedModel {
+func (c *Catalog) GetListedModel(id protocol.ModelID) *ListedModel {
 	index := findIndex(c.ListedModels, uint64(id), func(model *ListedModel) uint64 { return uint64(model.ID) })
 	return getByID(c.ListedModels, uint64(index+1))
 }
@@ -86,7 +87,7 @@ func (c *Catalog) FindListedModel(name string) *ListedModel {
 
 // GetTokenWeights returns the weights of the pool with that name.
 func (c *Catalog) GetTokenWeights(pool string) TokenWeights {
-	if model := c.FindListedModel(pool); model != nil && model.Pool == pool {
+	if model := c.FindListedModel(pool); model != nil {
 		return model.TokenWeights
 	}
 	return DefaultTokenWeights

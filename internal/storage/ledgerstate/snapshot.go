@@ -201,7 +201,9 @@ func codeTicket(c *codec.Coder, ticket *Ticket) {
 	ticket.Size.Code(c)
 	codec.Uint(c, &ticket.Class)
 	codec.Uint(c, &ticket.Priority)
-	codec.Flags(c, &ticket.Conforming, &ticket.Stream, &ticket.Shared, &ticket.IsCancelRequested)
+	hasAdapter := ticket.Adapter != 0 // only in version 5
+	codec.Flags(c, &ticket.Conforming, &ticket.Stream, &ticket.Shared, &ticket.IsCancelRequested, &hasAdapter)
+	codec.OptionalUint(c, hasAdapter, &ticket.Adapter)
 }
 
 func codeAccount(c *codec.Coder, account *Account, version uint8) {

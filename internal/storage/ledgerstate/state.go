@@ -27,6 +27,8 @@ type Ticket struct {
 	Assignment protocol.AssignmentID // 0 while no worker may start it
 	Worker     protocol.WorkerID
 	Account    uint32 // index in Accounts
+	// Adapter, unless 0, is billed instead of the account's pool.
+	Adapter    protocol.ModelID
 	Size       protocol.RequestSize
 	Class      protocol.Class
 	Priority   protocol.Priority
@@ -281,6 +283,14 @@ func (s *State) EnsureAccount(tenant protocol.TenantID, model protocol.ModelID) 
 		s.insertAccount(&Account{Tenant: tenant, Model: model})
 	}
 	return index
+}
+
+// EnsureBilledAccount returns the index of the account that has a ticket's bill. An adapter's has nothing else.
+func (s *State) EnsureBilledAccount(ticket *Ticket) uint32 {
+	if ticket.Adapter == 0 {
+		return ticket.Account
+	}
+	return s.EnsureAccount(ticket.Key.Tenant(), ticket.Adapter)
 }
 
 func (s *State) insertAccount(account *Account) {

@@ -109,7 +109,7 @@ func (e *Encoder) Begin(buffer []byte, header Header) {
 // Append adds a record.
 func (e *Encoder) Append(record Record) {
 	e.base.omitted = e.base.findOmissions(record)
-	tag := uint16(record.getKind()) | uint16(e.base.omitted)<<kindBits
+	tag := uint32(record.getKind()) | uint32(e.base.omitted)<<kindBits
 	codec.Uint(&e.coder, &tag)
 	record.code(&e.coder, &e.base)
 }
@@ -171,7 +171,7 @@ func (d *Decoder) decodeRecord(storage *recordStorage) Record {
 	if d.coder.GetRemaining() == 0 {
 		return nil
 	}
-	var tag uint16
+	var tag uint32
 	codec.Uint(&d.coder, &tag)
 	recordKind := kind(tag % (1 << kindBits))
 	d.base.omitted = omissions(tag >> kindBits)

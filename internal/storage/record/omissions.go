@@ -10,7 +10,7 @@ const kindBits = 4
 
 // omissions lists the fields that a record leaves out because they have their usual values. Every replica
 // transfers, writes, hashes and compresses each byte, so the three records of a typical request have few others.
-type omissions uint16
+type omissions uint32
 
 // The omissions of a Decision, with the value that each implies. "Previous" is within the entry.
 const (
@@ -25,6 +25,7 @@ const (
 	omitProposal                            // not Present
 	omitIDLength                            // the request ID is a canonical UUID
 	includesRedirect                        // the inverse of an omission: the attempt has a protocol.Redirect
+	includesAdapter                         // the attempt has an Adapter
 )
 
 const (
@@ -66,6 +67,7 @@ func (b *deltaBase) findOmissions(next Record) omissions {
 			selectIf(getKeyOffset(attempt) == b.keyOffset, omitKey) |
 			selectIf(!next.Proposal.Present, omitProposal) |
 			selectIf(!attempt.Redirect.IsZero(), includesRedirect) |
+			selectIf(attempt.Adapter != 0, includesAdapter) |
 			selectIf(requestid.ParseCanonicalUUID(attempt.RequestID, &b.uuid), omitIDLength)
 	case *Assign:
 		return selectIf(next.Ticket == b.decision && next.Assignment == b.assignment+1, omitNumbers)

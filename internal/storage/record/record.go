@@ -114,6 +114,9 @@ func (r *Decision) code(c *codec.Coder, base *deltaBase) {
 	if omitted&includesRedirect != 0 {
 		attempt.Redirect.CodeLogged(c)
 	}
+	if omitted&includesAdapter != 0 {
+		codec.Uint(c, &attempt.Adapter)
+	}
 	if r.Cause == protocol.CodeNone {
 		codec.Fixed64(c, &attempt.BodyHash)
 	}

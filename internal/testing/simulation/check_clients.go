@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"time"
 
@@ -82,6 +83,7 @@ func (c *checker) checkExecutions() {
 			admitted.requestID != string(sent.id) {
 			c.fail(P5, "execution %d of request ID %s runs under %+v", started.number, sent.id, admitted)
 		}
+		c.checkServedModel(started, admitted)
 		byRequest[started.body.request], c.executions[id] = started, started
 	}
 }
@@ -159,9 +161,11 @@ func (c *checker) checkNotFound(answered *attempt) {
 
 // checkUsage checks a tenant's bill, which is read after the last ticket has closed.
 func (c *checker) checkUsage(answered *attempt) {
-	var expected, actual [2]protocol.Usage
+	expected, actual := map[billKey]protocol.Usage{}, map[billKey]protocol.Usage{}
 	for _, logged := range c.listDecisions() {
-		switch usage := &expected[logged.class]; {
+		key := billKey{logged.billedModel, logged.class}
+		usage := expected[key]
+		switch {
 		case logged.tenant != answered.request.tenant:
 		case logged.creditedAt != 0 && logged.creditedAt <= answered.finishedAt:
 			usage.CreditedRequests++
@@ -170,11 +174,14 @@ func (c *checker) checkUsage(answered *attempt) {
 			usage.PromptTokens += uint64(logged.outcome.PromptTokens)
 			usage.CompletionTokens += uint64(logged.outcome.CompletionTokens)
 		}
+		if usage != (protocol.Usage{}) {
+			expected[key] = usage
+		}
 	}
 	for _, row := range answered.Usage {
-		actual[row.Class] = row.Usage
+		actual[billKey{row.Model, row.Class}] = row.Usage
 	}
-	if actual != expected {
+	if !maps.Equal(actual, expected) {
 		c.fail(P6, "%v gets the usage %+v, expected %+v", answered, actual, expected)
 	}
 }

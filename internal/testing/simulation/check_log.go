@@ -21,12 +21,14 @@ type decision struct {
 	id        ticketID
 	tenant    protocol.TenantID
 	requestID string
-	bodyHash  uint64
-	window    protocol.Window
-	cause     protocol.Code
-	class     protocol.Class
-	worker    protocol.WorkerID // of the current assignment
-	outcome   protocol.Outcome
+	// billedModel is the adapter, or else the pool.
+	billedModel protocol.ModelID
+	bodyHash    uint64
+	window      protocol.Window
+	cause       protocol.Code
+	class       protocol.Class
+	worker      protocol.WorkerID // of the current assignment
+	outcome     protocol.Outcome
 	// decidedIndex and closedIndex are log positions; closedIndex is 0 while the ticket is open.
 	decidedIndex, closedIndex       uint64
 	decidedAt, assignedAt, closedAt time.Duration
@@ -129,7 +131,8 @@ func (a *audit) readDecision(index uint64, logged *record.Decision) {
 		a.decisions,
 		decision{id: ticketID{a.shard, logged.ID},
 			tenant: sent.Tenant, requestID: string(sent.RequestID), bodyHash: sent.BodyHash,
-			window: key.window, cause: logged.Cause, class: logged.Class, decidedIndex: index, decidedAt: *a.now},
+			billedModel: cmp.Or(sent.Adapter, sent.Model),
+			window:      key.window, cause: logged.Cause, class: logged.Class, decidedIndex: index, decidedAt: *a.now},
 	)
 	if logged.Cause == protocol.CodeNone {
 		a.openCount++

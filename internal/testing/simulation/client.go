@@ -207,6 +207,7 @@ func (s *simulation) submitAttemptTo(target *gateway, of *request, kind lifecycl
 	}
 	target.schedule(0, func() {
 		sent.submittedAt = s.now
+		target.resolveAlias(sent)
 		target.step(func(now time.Duration) { target.lifecycle.Submit(now, &sent.Request) })
 	})
 	return sent

@@ -16,6 +16,7 @@ const metadataEvent = "role;"
 type execution struct {
 	number            uint32
 	body              body
+	model             protocol.ModelNames
 	shard             protocol.ShardID
 	ticket            protocol.DecisionID
 	worker            *process
@@ -50,6 +51,7 @@ func (w *worker) Start(_ protocol.Time, job *core.Job, data []byte) {
 	started := &execution{
 		number: uint32(len(w.history.executions) + 1),
 		body:   *decode[body](data),
+		model:  job.Model,
 		shard:  job.Shard,
 		ticket: job.Ticket,
 		worker: w.process,

@@ -99,6 +99,8 @@ type Scenario struct {
 	InboxLimits                                      shardhost.InboxLimits
 	// HasSmallOutputLimits lets one large result exceed the size limit, or fill a worker's storage.
 	HasSmallOutputLimits bool
+	// HasAlias makes the clients request an alias of the pool and its adapters.
+	HasAlias bool
 	// HasResultStore makes the workers write to a store that is slow and sometimes fails. No node reads it.
 	HasResultStore bool
 	// MinFlushInterval replaces a shorter protocol.ShardReply.FlushInterval, as if the leader had hundreds of

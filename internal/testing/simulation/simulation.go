@@ -255,6 +255,7 @@ func (s *simulation) runLoad() {
 		s.offerLoad(protocol.TenantID(index + 1))
 	}
 	s.startFaults()
+	s.changeAlias()
 	s.runFor(s.Duration + s.GatewayOutage)
 	if s.ReadFault != NoReadFault {
 		s.runReadFault()

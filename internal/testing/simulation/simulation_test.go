@@ -98,6 +98,10 @@ func TestStepOfClusterTimeUnderLoad(t *testing.T) {
 	runSeeds(t, simulation.DrawClockStepScenario)
 }
 
+func TestRetryOfAnAliasRunsAndIsBilledAsTheModelOfItsTicket(t *testing.T) {
+	runSeeds(t, simulation.DrawAliasScenario)
+}
+
 func TestMoves(t *testing.T) {
 	total := runSeeds(t, simulation.DrawMoveScenario)
 	if *seedCount >= 100 {

@@ -117,7 +117,7 @@ func (l *Ledger) applyNewRequest(decision *record.Decision) error {
 		l.InsertTicket(&Ticket{
 			ID: decision.ID, Key: key, BodyHash: attempt.BodyHash, Arrival: attempt.Arrival, EmbeddedWindow: embedded,
 			Gateway: l.gateway.Incarnation, Handle: attempt.Handle, Account: status.Account, Size: attempt.Size,
-			Class: decision.Class, Conforming: decision.Conforming, Stream: attempt.Stream,
+			Class: decision.Class, Conforming: decision.Conforming, Stream: attempt.Stream, Adapter: attempt.Adapter,
 		})
 	}
 	l.countRequest(&status)
@@ -170,7 +170,8 @@ func (l *Ledger) applyOutcome(next *record.Outcome) error {
 	case !assigned && !outcome.NeverStarted, completed && !outcome.Billed, outcome.Billed && !billable:
 		return ErrInvalidRecord
 	}
-	account := &l.GetAccounts()[ticket.Account]
+	billed := l.EnsureBilledAccount(ticket)
+	account := &l.GetAccounts()[billed]
 	account.Usage[ticket.Class].Add(outcome)
 	closed := requestid.Entry{
 		Key:              ticket.Key,
@@ -192,7 +193,7 @@ func (l *Ledger) applyOutcome(next *record.Outcome) error {
 	}
 	l.GetClosedTickets().Put(&closed)
 	if completed && !l.predatesVersion7 {
-		l.addUnsettled(ticket, &closed, next.IsKeyless)
+		l.addUnsettled(ticket, billed, &closed, next.IsKeyless)
 	}
 	if outcome.FreesRequestID() && !l.omitsFreedTickets {
 		closed.Key = protocol.NewFreedTicketKey(ticket.Key.Tenant(), ticket.ID)

@@ -20,13 +20,13 @@ const (
 	minUnsettledTickets = 1 << 12
 )
 
-func (l *Ledger) addUnsettled(ticket *Ticket, closed *requestid.Entry, isKeyless bool) {
-	unsettled := Unsettled{Entry: *closed, CompletedAt: l.Time, Account: ticket.Account}
+func (l *Ledger) addUnsettled(ticket *Ticket, account uint32, closed *requestid.Entry, isKeyless bool) {
+	unsettled := Unsettled{Entry: *closed, CompletedAt: l.Time, Account: account}
 	if isKeyless && !ticket.Shared {
 		unsettled.Gateway = ticket.Gateway
 	}
 	limit := max(minUnsettledTickets, maxUnsettledTickets-l.GetUnsettledCount())
-	if isKeyless || l.GetAccountUnsettledCount(ticket.Account) < limit {
+	if isKeyless || l.GetAccountUnsettledCount(account) < limit {
 		l.InsertUnsettled(&unsettled)
 	}
 }

@@ -43,6 +43,8 @@ type Backend struct {
 	probeDue chan struct{}
 	// ollamaAliases caches isOllamaAlias by name and digest, because /api/show parses a model's file.
 	ollamaAliases sync.Map
+	// checkedAdapters has, by an adapter's name, the profile with which checkAdapter last passed.
+	checkedAdapters sync.Map
 
 	// The driver protects the fields below.
 	calls map[*call]struct{} // the open requests

@@ -118,6 +118,20 @@ func (b *Backend) sendCall(c *call, body []byte) {
 		go b.endCall(c, b.describeInvalidRequest(err))
 		return
 	}
+	if !b.needsAdapterCheck(&c.request) {
+		b.sendRewrittenCall(c)
+		return
+	}
+	go func() {
+		if err := b.checkAdapter(c); err != nil {
+			b.endCall(c, b.describeFailure(c, err, false))
+		} else {
+			b.sendRewrittenCall(c)
+		}
+	}()
+}
+
+func (b *Backend) sendRewrittenCall(c *call) {
 	if c.batch = newEmbeddingBatch(&c.request, c.job); c.batch != nil {
 		b.sendNextPart(c)
 		return

@@ -58,6 +58,8 @@ var (
 		`tokens remaining in message header|while expecting start token|validation errors? for list\[Function`)
 	// parserErrorPattern is for an error after generated content, which can no longer be about the request's own JSON.
 	parserErrorPattern = regexp.MustCompile(`(?i)\bpars(e|er|ing)\b|\btool|utf-?8|schema|grammar|\bXML\b`)
+	// adapterErrorPattern matches a missing model or adapter in SGLang and llama.cpp, which give it status 400.
+	adapterErrorPattern = regexp.MustCompile(`lora|adapter|not found|does not exist`)
 	// engineErrorPattern matches the end of vLLM's engine, which a stream reports with status 400.
 	engineErrorPattern = regexp.MustCompile(`(?i)engine|background loop`)
 )
@@ -144,6 +146,8 @@ func (b *Backend) describeFailure(c *call, err error, hasContent bool) core.Comp
 	}
 	completion := core.Completion{Failed: true, IsOutputTooLarge: errors.Is(err, errOutputTooLarge)}
 	switch invalid, _ := errors.AsType[*invalidOutputError](err); {
+	case !hasContent && c.request.isAdapterError(err):
+		completion.BackendStatus, completion.Body = b.encodeAdapterError(&c.request, err)
 	case invalid != nil:
 		completion.IsInvalidOutput = true
 		completion.Body = encodeError(protocol.CodeInvalidOutput, invalid.reason)
@@ -164,7 +168,7 @@ func (b *Backend) describeInvalidRequest(err error) core.Completion {
 		details["param"] = refused.name
 	}
 	body, _ := encodeJSON(details) // Strings always encode.
-	return core.Completion{BackendStatus: http.StatusBadRequest, Body: b.normalizeError(body, http.StatusBadRequest)}
+	return core.Completion{BackendStatus: http.StatusBadRequest, Body: b.normalizeError(body, http.StatusBadRequest, protocol.ModelNames{})}
 }
 
 // translateError returns core.Completion's BackendStatus and Body. The text of a 5xx, or of any error after generated
@@ -186,7 +190,7 @@ func (b *Backend) translateError(c *call, reported *serverError, hasContent bool
 		backendStatus = uint16(status)
 	}
 	if isTenantError && !hasContent {
-		return backendStatus, b.normalizeError(reported.body, status)
+		return backendStatus, b.normalizeError(reported.body, status, c.request.model)
 	}
 	message := fmt.Sprintf("the model server failed the request with status %d", reported.status)
 	return backendStatus, encodeError(protocol.CodeWorkerError, message)
@@ -199,7 +203,7 @@ func encodeError(cause protocol.Code, message string) []byte {
 }
 
 // normalizeError converts a model server's error body to OpenAI's error object with a string code.
-func (b *Backend) normalizeError(body []byte, status int) []byte {
+func (b *Backend) normalizeError(body []byte, status int, model protocol.ModelNames) []byte {
 	object := map[string]any{
 		"message": strings.TrimSpace(string(body)),
 		"type":    "invalid_request_error",
@@ -223,7 +227,12 @@ func (b *Backend) normalizeError(body []byte, status int) []byte {
 		}
 	}
 	message := cmp.Or(object["message"].(string), http.StatusText(status))
-	message = b.hideServerModel(message[:min(len(message), 2*maxErrorMessageBytes)])
+	message = message[:min(len(message), 2*maxErrorMessageBytes)]
+	if model.Requested == "" {
+		message = replaceModelName(message, b.config.Model, b.worker.Model)
+	} else {
+		message = replaceModelName(replaceModelName(message, model.Adapter, model.Requested), b.getServerModel(), model.Requested)
+	}
 	message = cacheSaltPattern.ReplaceAllString(message, "hidden")
 	object["message"] = message[:min(len(message), maxErrorMessageBytes)]
 	encoded, _ := encodeJSON(map[string]any{"error": object}) // Strings always encode.
@@ -233,19 +242,19 @@ func (b *Backend) normalizeError(body []byte, status int) []byte {
 // modelNamePattern matches a word that could be a model's name, with its registry, directory or tag.
 var modelNamePattern = regexp.MustCompile(`[\w./:@+-]*\w`)
 
-// hideServerModel replaces Config.Model in message by the public name, also in Ollama's form "registry/name:latest".
-func (b *Backend) hideServerModel(message string) string {
-	if b.config.Model == "" {
+// replaceModelName replaces hiddenName in message by publicName, also in Ollama's form "registry/name:latest".
+func replaceModelName(message, hiddenName, publicName string) string {
+	if hiddenName == "" {
 		return message
 	}
 	for _, quote := range []string{"`", "'", `"`} {
-		message = strings.ReplaceAll(message, quote+b.config.Model+quote, quote+b.worker.Model+quote)
+		message = strings.ReplaceAll(message, quote+hiddenName+quote, quote+publicName+quote)
 	}
 	normalizeName := func(name string) string { return "/" + strings.TrimSuffix(strings.ToLower(name), ":latest") }
-	serverName := normalizeName(b.config.Model)
+	serverName := normalizeName(hiddenName)
 	return modelNamePattern.ReplaceAllStringFunc(message, func(word string) string {
 		if strings.HasSuffix(normalizeName(word), serverName) {
-			return b.worker.Model
+			return publicName
 		}
 		return word
 	})

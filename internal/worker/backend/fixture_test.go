@@ -23,6 +23,7 @@ const testMaxOutputBytes = 1 << 20
 
 // fixture is a Driver with one monitored backend worker.
 type fixture struct {
+	model   protocol.ModelNames
 	t       *testing.T
 	backend *Backend
 	epoch   time.Time
@@ -145,6 +146,7 @@ func (f *fixture) submitRequest(endpoint protocol.Endpoint, body string) uint64 
 	dispatch := workertest.NewDispatch(f.backend.worker.Incarnation, f.lastID, body)
 	dispatch.Endpoint = endpoint
 	dispatch.Tenant = f.tenant
+	dispatch.Model = f.model
 	dispatch.Stream = gjson.Get(body, "stream").Bool()
 	dispatch.Assignment.Priority = f.priority
 	dispatch.Assignment.Preempt = f.preempts

@@ -21,7 +21,7 @@ func (r *relay) handlePromptProgress(scratch *eventScratch) {
 		r.echoedChoices = append(r.echoedChoices, choice.Get("index").Int())
 	}
 	scratch.encodeEvent(edits{
-		model: r.backend.publicModelJSON, dropTimings: true, dropVerbose: true, dropPromptProgress: isHidden,
+		model: r.request.responseModelJSON, dropTimings: true, dropVerbose: true, dropPromptProgress: isHidden,
 	})
 	r.emitEvent(scratch.edited, false)
 }

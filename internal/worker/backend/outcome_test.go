@@ -140,7 +140,7 @@ func TestErrorHidesTheServersModelName(t *testing.T) {
 		"no model internal-name.":                      "no model public.",
 		"`internal-name` is not an internal-namespace": "`public` is not an internal-namespace",
 	} {
-		body := b.normalizeError([]byte(message), http.StatusBadRequest)
+		body := b.normalizeError([]byte(message), http.StatusBadRequest, protocol.ModelNames{})
 		assert.Equal(t, expected, gjson.GetBytes(body, "error.message").Str)
 	}
 }

@@ -17,6 +17,9 @@ type rewrittenRequest struct {
 	profile *profile
 	size    protocol.RequestSize
 	user    string
+	model   protocol.ModelNames
+	// responseModelJSON, unless empty, replaces the model in the response.
+	responseModelJSON string
 	// validator is nil unless the output must be checked against a schema. Only the relay changes it.
 	validator *outputValidator
 	// choicesPerPrompt is the request's n.
@@ -64,9 +67,7 @@ func (b *Backend) rewriteRequest(p *profile, c *call, body []byte) (request rewr
 	request.schemaBytes = len(fields.getField("response_format")) + len(fields.getField("tools"))
 	fields.deleteFields("priority", "stream", "stream_options")
 	b.separateCache(&fields, p, job.Tenant)
-	if b.config.Model != "" {
-		fields.setField("model", b.serverModelJSON)
-	}
+	b.setModel(&request, &fields, job.Model)
 	if job.Endpoint != protocol.EndpointEmbeddings {
 		limitField := p.getLimitField(job.Endpoint)
 		fields.moveTokenLimit(limitField)

@@ -181,7 +181,7 @@ func (r *relay) finishUnary() error {
 		return err
 	}
 	received := r.body
-	switch model := r.backend.publicModelJSON; {
+	switch model := r.request.responseModelJSON; {
 	case model != "":
 		r.body = d.appendEdited(make([]byte, 0, len(received)+len(model)), edits{model: model})
 		bufferpool.Release(received)
@@ -246,7 +246,7 @@ func (r *relay) handleEvent(data []byte) error {
 		return nil
 	}
 	changes := edits{
-		model:       r.backend.publicModelJSON,
+		model:       r.request.responseModelJSON,
 		dropUsage:   summary.choiceCount > 0 && r.request.hidesEventUsage,
 		dropTimings: summary.hasContent && r.request.hidesEventTimings && !d.usage.IsObject(),
 	}

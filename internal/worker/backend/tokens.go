@@ -151,7 +151,7 @@ func formatUsage(prompt, completion int64) string {
 
 // addDocument counts a unary response or an event. It fails if the server aborted a choice.
 func (t *tokenCounter) addDocument(d *document) (summary documentSummary, err error) {
-	if err := t.request.profile.checkResponseModel(d); err != nil {
+	if err := t.request.checkResponseModel(d); err != nil {
 		return summary, err
 	}
 	for _, choice := range d.choices.ForEach {

@@ -38,6 +38,7 @@ type Job struct {
 	Stream     bool
 	Size       protocol.RequestSize
 	Trace      protocol.TraceContext
+	Model      protocol.ModelNames
 	// SlotCount is one slot for each sequence, up to the worker's Slots and Assignment.MaxSlots.
 	// An exclusive job takes all slots.
 	SlotCount int
@@ -158,6 +159,7 @@ func (h *Host) newJob(now protocol.Time, worker *Worker, dispatch *protocol.Disp
 	job.maxInputTokens = dispatch.MaxInputTokens
 	job.SlotCount = worker.getSlotCount(dispatch)
 	job.Trace = dispatch.Trace
+	job.Model = dispatch.Model
 	job.arrival, job.timer.Owner = now, job
 	h.openJobs++
 	return job

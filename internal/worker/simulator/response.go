@@ -19,6 +19,13 @@ func appendNumber(buffer []byte, prefix string, value int) []byte {
 
 func (e *execution) isChat() bool { return e.job.Endpoint == protocol.EndpointChatCompletions }
 
+func (e *execution) appendModel(buffer []byte) []byte {
+	if name := e.job.Model.Requested; name != "" {
+		return executionlog.AppendJSONString(buffer, name)
+	}
+	return append(buffer, e.device.modelJSON...)
+}
+
 // appendHeader opens a response or stream event, up to the inside of "choices".
 func (e *execution) appendHeader(buffer []byte) []byte {
 	buffer = append(append(buffer, `{"id":"`...), e.id...)
@@ -31,7 +38,7 @@ func (e *execution) appendHeader(buffer []byte) []byte {
 		buffer = append(buffer, `","object":"chat.completion"`...)
 	}
 	buffer = appendNumber(buffer, `,"created":`, int(e.start.Window()))
-	buffer = append(append(buffer, `,"model":`...), e.device.modelJSON...)
+	buffer = e.appendModel(append(buffer, `,"model":`...))
 	return append(buffer, `,"choices":[`...)
 }
 
@@ -97,7 +104,7 @@ func (e *execution) appendBody(buffer []byte) []byte {
 	embeddings := e.job.Endpoint == protocol.EndpointEmbeddings
 	if embeddings {
 		buffer = append(append(buffer, `{"id":"`...), e.id...)
-		buffer = append(append(append(buffer, `","object":"list","model":`...), e.device.modelJSON...), `,"data":[`...)
+		buffer = append(e.appendModel(append(buffer, `","object":"list","model":`...)), `,"data":[`...)
 	} else {
 		buffer = e.appendHeader(buffer)
 	}
