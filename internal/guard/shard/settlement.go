@@ -92,11 +92,12 @@ func (s *settler) isUnavailableTooLong(unsettled *ledger.Unsettled) bool {
 		s.step.getAge(unsettled.FirstUnavailableAt) > max(s.findHolder(unsettled.Worker).retention, protocol.DeliveryTimeout)
 }
 
-// mayHaveExpired reports whether the client could have fetched the result for its whole retention.
+// mayHaveExpired reports whether the client could have fetched the result for its whole retention, which
+// restarts after an outage.
 func (s *settler) mayHaveExpired(unsettled *ledger.Unsettled) bool {
 	worker := s.step.catalog.GetWorker(unsettled.Worker)
 	return worker != nil && unsettled.FirstUnavailableAt == 0 &&
-		s.step.getAge(unsettled.CompletedAt) >= worker.ResultRetention-expiryMargin
+		min(s.step.getAge(unsettled.CompletedAt), s.step.elapsed-s.outageEndedAt) >= worker.ResultRetention-expiryMargin
 }
 
 // describeClosed sets update to the state of a closed ticket. isRead says that a new request will read its result,

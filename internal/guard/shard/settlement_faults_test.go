@@ -59,6 +59,13 @@ func TestResultThatIsLostAfterALongOutageIsCredited(t *testing.T) {
 	}
 }
 
+func TestResultThatIsDamagedAfterALongOutageIsCredited(t *testing.T) {
+	f, ticket := newCompletedFixture(t, false)
+	f.run(2 * resultRetention)
+	f.runWithGateway(2, resultRetention-2*time.Second)
+	require.True(t, f.reportAbsence(ticket).IsCredited)
+}
+
 func TestUnfetchedResultSettlesOneRetentionAfterAnOutage(t *testing.T) {
 	f, _ := newCompletedFixture(t, false)
 	f.run(2 * resultRetention)

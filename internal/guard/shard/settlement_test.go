@@ -153,7 +153,7 @@ func TestAbsentResultIsCreditedOnlyIfUndeliveredWithinItsRetention(t *testing.T)
 	f.requireBilled()
 
 	f, ticket = newCompletedFixture(t, false)
-	f.run(resultRetention - time.Second)
+	f.runWithGateway(2, resultRetention-time.Second)
 	require.False(t, f.reportAbsence(ticket, 1).IsCredited)
 	f.requireBilled()
 }
