@@ -40,7 +40,10 @@ Tenants lose the text of llama.cpp's 500s for their own mistakes, such as a temp
 
 ## Still free
 
-A stream that is preempted, loses a node, or is silent as it reaches `request_timeout`.
+A stream that another tenant preempts, that loses a node, that is silent as it reaches `request_timeout`, or that has no key and whose connection the gateway evicts.
+
+A tenant with a contract could fill the slots with its own best-effort streams and preempt each near its end with a small in-floor request. Such a stream is now billed for its delivered part.
+Billing every preemption was rejected: the tenant would pay for a failure that it did not cause. The cost is that an honest tenant pays for the part of a stream that its own in-floor request has cut.
 
 At first every timeout was free, because the leader cannot tell its cause. But with `max_tokens` and `ignore_eos`, a tenant got 917 tokens unbilled at a `request_timeout` of 9 s.
 So the worker now ends a stream that still generates in the last eighth of its timeout, at most 5 s, and bills its delivered part. The cost is that a slow server's stream is billed too.

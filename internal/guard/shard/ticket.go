@@ -108,9 +108,9 @@ func (a *assigner) finishTicket(open *ticket, outcome protocol.Outcome) {
 	case protocol.CodeNone:
 		outcome.Billed = true
 	case protocol.CodeCancelled:
-	case protocol.CodeOutputTooLarge, protocol.CodeInvalidOutput, protocol.CodeTimeout:
+	case protocol.CodeOutputTooLarge, protocol.CodeInvalidOutput, protocol.CodeTimeout, protocol.CodePreempted:
 		outcome.Billed = outcome.Billed && a.tickets.getState(open).Stream
-	case protocol.CodePreempted, protocol.CodeWorkerLost, protocol.CodeResultStorageFull, protocol.CodeGatewayLost:
+	case protocol.CodeWorkerLost, protocol.CodeResultStorageFull, protocol.CodeGatewayLost:
 		outcome.Billed = false
 	default:
 		outcome.Cause, outcome.Billed = protocol.CodeWorkerError, false

@@ -83,7 +83,7 @@ func (h *Host) Complete(now protocol.Time, job *Job, completion Completion) {
 		worker.promptJob = nil
 	}
 	job.setTokens(completion.Tokens)
-	if job.isEndedByOutput() && job.phase != phaseAborted {
+	if job.isEndedByTenant() && job.phase != phaseAborted {
 		job.requestDeliveredBytes(body)
 	}
 	switch {
@@ -135,7 +135,7 @@ func (h *Host) setFinalOutcome(now protocol.Time, job *Job) {
 	outcome.Execution = now.Sub(job.start)
 	outcome.Billed = job.isBilled()
 	outcome.IsKeyless = outcome.Cause == protocol.CodeNone && job.dependsOnItsGateway()
-	if outcome.Billed && job.isEndedByOutput() {
+	if outcome.Billed && job.isEndedByTenant() {
 		job.excludeUndeliveredTokens()
 	}
 	outcome.Estimated = outcome.Estimated && outcome.Billed
