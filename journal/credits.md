@@ -19,7 +19,7 @@ in front of the first, so it survives eviction, snapshots and moves as any close
 | Credit a silent gateway's completions after 3 s. Not built | A pause of 3 s would fail them, which was a known issue. The timeout is 30 s, because pauses of 25 s were survived before |
 | Credit at once when a gateway's connection closes. Not built | A reset is no death, so the lease would still be needed. A late credit changes no final period |
 | A batch for each confirmation. Not built | It would pace the next attempt. A keyless or large response is confirmed at the next tick, within 10 ms, and any other within a heartbeat |
-| The same lease for a keyed read, whose renewal restarts the timeout of an unavailable result. Not built | That timeout runs from the first failed read, so another gateway's failure caused a credit 2 s into a new read, before any renewal. A renewal at the first bytes would deny the credit to a polling client whose reads all fail after one block. The leader would have to track each read, so this remains a known issue |
+| The same lease for a keyed read, whose renewal restarts the timeout of an unavailable result. Not built | That timeout runs from the first failed read, so another gateway's failure caused a credit 2 s into a new read, before any renewal. A renewal at the first bytes would deny the credit to a polling client whose reads all fail after one block. The leader would have to track each read, which [the barrier now does](keyed-reads.md) |
 | One slice of unsettled tickets | **Failed** under a load that fetches nothing: see below |
 
 ## Wrong guesses
@@ -53,7 +53,7 @@ The last row is the confirmation's own log entry, when no other batch is due. Th
 - An unsettled ticket takes 120 bytes with its index on each replica, and as much in a leader's or standby's copy. The bound is about 1,000,000 on a shard, plus 4,096 for each tenant and model.
 - 269 lines of the withheld completion were deleted, and about 850 added, without tests. The trusted rules grew by about 80.
 - A gateway that dies within about 10 ms of writing a keyless response causes a credit for a delivered result. A keyless stream of a gateway that is paused for over 30 s delivers its content, and then an unbilled error.
-- A keyless job whose gateway's machine has failed runs on for up to 30 s. A keyless transfer stalls once its gateway has been without the guards for up to 15 s.
+- A keyless job whose gateway's machine has failed runs on for up to 30 s. 
 - An acknowledgement to a worker now waits at most 2 s for a dispatch, instead of a minute.
 
 ## Checks
@@ -75,7 +75,7 @@ The credit of an absent result now waits until each gateway has echoed a barrier
 | Wait 30 s for a silent gateway, and answer `result_unavailable` meanwhile | **Failed** in 46 of 300 simulated seeds: a healed cluster gave no final answer. The wait is 5 s, and the client waits too |
 | End the client's wait at `request_timeout`, or at the end of the request ID's retention | **Failed** in 4 seeds, with 2 s for each |
 
-The cost is a varint in each batch and reply, a round trip to all gateways for each lost result, and about 160 lines. A read that the crashed worker had answered, and that its gateway handles only after the barrier, can still race.
+The cost is a varint in each batch and reply, a round trip to all gateways for each lost result, and about 160 lines. [keyed-reads.md](keyed-reads.md) extends it to reads in progress.
 
 The same runs showed that overload caused writes: a result was stored when its acknowledgement was 3 s late. It now waits up to 30 s while its gateway sends any frame.
 In three collapsed runs, 19,418, 35,953 and 1,995 results were postponed so, and 2,881, 22,682 and 1,898 late ones were still written, since a gateway without a leader sends nothing.

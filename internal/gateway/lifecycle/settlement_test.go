@@ -176,7 +176,11 @@ func TestEchoOfABarrierListsAResponseUntilItsWriteIsSettled(t *testing.T) {
 	h.onFinish = func(finished *Request) { deferred, _ = finished.DeferAck() }
 	closed := unsettledOnWorker1
 	closed.Handle, closed.Decision = request.Attempt.Handle, 50
-	require.Equal(t, protocol.ShardRequest{Barrier: 7, Delivering: onlyTicket}, selectSettlements(h.sendBarrier(7, closed)))
+	require.Equal(
+		t,
+		protocol.ShardRequest{Barrier: 7, Delivering: onlyTicket},
+		selectSettlements(h.sendBarrier(7, closed)),
+	)
 	h.Workers.QueueDeferredAck(deferred, true)
 	require.Equal(t, protocol.ShardRequest{Barrier: 8, Delivered: onlyTicket}, selectSettlements(h.sendBarrier(8)))
 }

@@ -15,6 +15,8 @@ const (
 	settlementSweepPeriod = time.Second
 	// expiryMargin allows for the time from a completion, at which its worker's retention starts, to its commit.
 	expiryMargin = time.Second
+	// lastReadMargin lets a read that began just before its request ID expired report its failure.
+	lastReadMargin = 3 * time.Minute
 )
 
 // resultHolder is the latest registration of a worker's name, which may have the results of the earlier ones.
@@ -178,7 +180,8 @@ func (s *settler) reviewTicket(unsettled *ledger.Unsettled) (cause protocol.Code
 	// The retention does not run while no client could fetch the result, or a client repeats a read that has failed.
 	// It restarts after an outage, and so covers whatever remains of the worker's.
 	case holder.isLost, unsettled.FirstUnavailableAt != 0, age > retention && s.step.elapsed-s.outageEndedAt <= retention:
-		return protocol.CodeNone, unsettled.CompletedAt.Window() < s.step.catalog.GetRetentionWatermark(s.step.now)
+		return protocol.CodeNone,
+			unsettled.CompletedAt.Add(lastReadMargin).Window() < s.step.catalog.GetRetentionWatermark(s.step.now)
 	default:
 		return protocol.CodeNone, min(age, s.step.elapsed-holder.foundAt) > retention
 	}

@@ -66,6 +66,18 @@ func TestResultThatIsDamagedAfterALongOutageIsCredited(t *testing.T) {
 	require.True(t, f.reportAbsence(ticket).IsCredited)
 }
 
+func TestReadThatFailsAfterItsRequestIDHasExpiredIsCredited(t *testing.T) {
+	f, ticket := newCompletedFixture(t, false)
+	settings := f.catalog.Settings
+	settings.RequestIDRetention = 2 * time.Second
+	f.changeCatalog(catalog.Change{Settings: []catalog.Settings{settings}})
+	f.reportReadFailure(ticket, protocol.ReadUnavailable)
+	require.True(t, f.query(2, protocol.QueryLookup, "a").IsUnsettled)
+	f.runWithGateway(2, 10*time.Second)
+	f.reportAbsence(ticket)
+	require.Equal(t, protocol.Usage{CreditedRequests: 1}, f.getUsage())
+}
+
 func TestUnfetchedResultSettlesOneRetentionAfterAnOutage(t *testing.T) {
 	f, _ := newCompletedFixture(t, false)
 	f.run(2 * resultRetention)

@@ -64,7 +64,11 @@ func (s *simulation) submitRead(target *gateway, of *request) *attempt {
 }
 
 func (s *simulation) runSlowReaders(requests []*request) {
-	s.isolateMachine(s.gateways[0].machine, readFaultDuration, func(other *machine) bool { return other.role == roleWorker })
+	s.isolateMachine(
+		s.gateways[0].machine,
+		readFaultDuration,
+		func(other *machine) bool { return other.role == roleWorker },
+	)
 	for _, impaired := range s.machines[roleWorker] {
 		s.recordOutage(impaired, outage{until: s.now + readFaultDuration})
 	}
