@@ -15,7 +15,9 @@ import (
 
 func init() {
 	registerCommand(func() *cobra.Command {
-		return keyCommands{admin.APIKeys, "key", "API key"}.newCommand("tenants' API keys")
+		command := keyCommands{admin.APIKeys, "key", "API key"}.newCommand("tenants' API keys")
+		command.AddCommand(newKeyImportCommand())
+		return command
 	})
 	registerCommand(func() *cobra.Command {
 		command := keyCommands{admin.AdminTokens, "token", "admin token"}.newCommand("admin tokens")
@@ -48,9 +50,15 @@ func (k keyCommands) newCreateCommand() *cobra.Command {
 			"the cluster stores only its hash.",
 	}
 	var spec admin.KeySpec
+	count := 1
 	if k.kind == admin.APIKeys {
-		command.Use, command.Args = "create TENANT", cobra.MaximumNArgs(1)
-		command.Example = "  OPENAI_API_KEY=$(floorguard key create acme --label production)"
+		command.Use, command.Args = "create TENANT...", cobra.ArbitraryArgs
+		command.Long += " Several keys are printed as a table, and each 1,000 take a second of --timeout."
+		command.Example = "  OPENAI_API_KEY=$(floorguard key create acme --label production)\n" +
+			"  floorguard key create acme hobby --count 10 --expires 90d --json"
+		command.Flags().IntVar(&count, "count", count, "`number` of keys for each tenant")
+		command.Flags().Var(expiryValue{timeValue{&spec.Expires}}, "expires",
+			"end of the key: a lifetime such as 90d or 12h, RFC 3339 or a UTC date (default: never)")
 		command.Flags().StringVar(&spec.Tenant, "tenant", "", "tenant `name`, instead of the argument")
 	} else {
 		command.Example = "  floorguard token create --read-only --label monitoring"
@@ -61,11 +69,18 @@ func (k keyCommands) newCreateCommand() *cobra.Command {
 	setAdminRun(command, admin.DefaultTimeout, func(ctx context.Context, client *admin.Client, arguments []string) error {
 		if k.kind == admin.APIKeys && (len(arguments) == 0) == (spec.Tenant == "") {
 			return errors.New("name the tenant once, as the argument or with --tenant")
-		} else if len(arguments) > 0 {
-			spec.Tenant = arguments[0]
+		} else if len(arguments) == 0 {
+			arguments = []string{spec.Tenant}
 		}
-		keys, err := client.CreateKeys(ctx, k.kind, spec)
+		specs, err := listKeySpecs(spec, arguments, count)
 		if err != nil {
+			return err
+		}
+		keys, err := client.CreateKeys(ctx, k.kind, specs...)
+		if len(keys) > 0 && (len(specs) > 1 || command.Flags().Changed("count")) {
+			command.PrintErrf("Created %d of %d API keys. They are shown only once.\n", len(keys), len(specs))
+			return errors.Join(err, printCreatedKeys(command.OutOrStdout(), keys, *asJSON))
+		} else if err != nil {
 			return err
 		}
 		if *asJSON {
@@ -114,8 +129,12 @@ func listKeyCells(key admin.Key) []any {
 	}
 	if key.Revoked {
 		state = "revoked"
+	} else if key.Expired {
+		state = "expired"
 	} else if key.Suspended {
 		state = "suspended"
+	} else if !key.Expires.IsZero() {
+		state = "active until " + key.Expires.Format(time.RFC3339)
 	}
 	return []any{key.ID, scope, key.Label, key.Created.Format(time.RFC3339), state}
 }

@@ -30,7 +30,7 @@ var (
 		http.StatusUnauthorized,
 		"invalid_api_key",
 		"",
-		"the API key is missing, unknown or revoked; send it as Authorization: Bearer KEY",
+		"the API key is missing, unknown, revoked or expired; send it as Authorization: Bearer KEY",
 	}
 	errRequestNotFound = &apiError{
 		http.StatusNotFound,

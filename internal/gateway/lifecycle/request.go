@@ -28,7 +28,7 @@ const (
 	EndUnavailable
 	// EndShed is overloaded, decided by the gateway alone.
 	EndShed
-	// EndRevoked means that the key was revoked while the request waited for a fresh catalog.
+	// EndRevoked means that the key was revoked or expired while the request waited for a fresh catalog.
 	EndRevoked
 	// EndModelNotFound means that the fresh catalog for which the request waited denies its model.
 	EndModelNotFound

@@ -80,7 +80,7 @@ func (m *Machine) setDecisionDeadline(request *Request, inputAge time.Duration) 
 
 // startRequest sends or sheds a request, under a fresh catalog.
 func (m *Machine) startRequest(request *Request) {
-	if key := m.catalog.GetKey(request.Attempt.Key); key == nil || key.Revoked {
+	if key := m.catalog.GetKey(request.Attempt.Key); key == nil || key.Revoked || key.IsExpired(m.catalog.Time) {
 		m.finishRequest(request, EndRevoked)
 	} else if (request.Kind == KindExecute && m.classifyAttempt(request)) ||
 		(request.Kind != KindExecute && !m.queryQuota.addQuery(request)) {

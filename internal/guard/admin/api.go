@@ -61,11 +61,13 @@ type KeySpec struct {
 	Tenant   string `json:"tenant,omitempty"`
 	Label    string `json:"label,omitempty"`
 	ReadOnly bool   `json:"read_only,omitempty"`
+	// Expires, unless zero, ends an API key. It is truncated to seconds.
+	Expires time.Time `json:"expires,omitzero"`
 }
 
-// keyCreation is an element of the body of POST /v1/keys and /v1/tokens. The client generates the
+// KeyHash is an element of the body of POST /v1/keys and /v1/tokens. The client generates the
 // secret, so it never leaves the client and a repeated request creates nothing more.
-type keyCreation struct {
+type KeyHash struct {
 	KeySpec
 	SHA256 string `json:"sha256"`
 }
@@ -76,6 +78,7 @@ type Key struct {
 	KeySpec
 	Created time.Time `json:"created"`
 	Revoked bool      `json:"revoked"`
+	Expired bool      `json:"expired,omitzero"`
 	// Suspended is set from a restore until its acknowledgement.
 	Suspended bool `json:"suspended,omitzero"`
 	// Secret is set only by Client.CreateKeys.

@@ -200,28 +200,35 @@ func (c *Client) WaitUntilInForce(ctx context.Context, result *ApplyResult) erro
 }
 
 // CreateKeys generates and stores one secret for each of specs, and returns the keys in that order.
+// After an error, it also returns the keys that it has created.
 func (c *Client) CreateKeys(ctx context.Context, kind KeyKind, specs ...KeySpec) ([]Key, error) {
-	var keys []Key
-	for batch := range slices.Chunk(specs, maxKeysPerRequest) {
-		secrets, creations := make([]string, len(batch)), make([]keyCreation, len(batch))
-		for index, spec := range batch {
-			secrets[index] = GenerateSecret(kind)
-			creations[index] = keyCreation{spec, formatSecretHash(secrets[index])}
-		}
+	secrets, hashes := make([]string, len(specs)), make([]KeyHash, len(specs))
+	for index, spec := range specs {
+		secrets[index] = GenerateSecret(kind)
+		hashes[index] = KeyHash{spec, formatSecretHash(secrets[index])}
+	}
+	keys, err := c.ImportKeys(ctx, kind, hashes)
+	for index := range keys {
+		keys[index].Secret = secrets[index]
+	}
+	return keys, err
+}
+
+// ImportKeys stores keys by their hashes, in atomic batches. After an error, it also returns the earlier batches.
+func (c *Client) ImportKeys(ctx context.Context, kind KeyKind, hashes []KeyHash) ([]Key, error) {
+	keys := []Key{}
+	for batch := range slices.Chunk(hashes, maxKeysPerRequest) {
 		var created []Key
 		if err := c.sendWithRetries(
 			ctx,
-			apiCall{method: http.MethodPost, path: "/v1/" + string(kind), body: creations, result: &created},
+			apiCall{method: http.MethodPost, path: "/v1/" + string(kind), body: batch, result: &created},
 		); err != nil {
-			return nil, err
+			return keys, err
 		}
 		if len(created) != len(batch) {
-			return nil, fmt.Errorf("the guard returned %d %s, expected %d", len(created), kind, len(batch))
+			return keys, fmt.Errorf("the guard returned %d %s, expected %d", len(created), kind, len(batch))
 		}
-		for index, key := range created {
-			key.Secret = secrets[index]
-			keys = append(keys, key)
-		}
+		keys = append(keys, created...)
 	}
 	return keys, nil
 }

@@ -35,7 +35,11 @@ func convertKey(current *catalog.Catalog, key catalog.Key) Key {
 		KeySpec:   KeySpec{Label: key.Label, ReadOnly: key.ReadOnly},
 		Created:   key.Created.UTC(),
 		Revoked:   key.Revoked,
+		Expired:   key.IsExpired(current.Time),
 		Suspended: current.Restore.Suspension.Covers(&key),
+	}
+	if key.Expires != 0 {
+		converted.Expires = key.Expires.UTC()
 	}
 	if tenant := current.GetTenant(key.Tenant); tenant != nil {
 		converted.Tenant = tenant.Name
@@ -54,7 +58,7 @@ func (h keyHandlers) listKeys(context.Context, *request) (any, error) {
 }
 
 func (h keyHandlers) createKeys(ctx context.Context, r *request) (any, error) {
-	var creations []keyCreation
+	var creations []KeyHash
 	if err := r.decodeBody(&creations); err != nil {
 		return nil, err
 	}
@@ -70,16 +74,9 @@ func (h keyHandlers) createKeys(ctx context.Context, r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	stored := make(map[catalog.SecretHash]catalog.Key, len(after.Keys))
-	for _, key := range after.Keys {
-		stored[key.Hash] = key
-	}
 	keys := make([]Key, len(requested))
 	for index, key := range requested {
-		keys[index] = convertKey(after, stored[key.Hash])
-		if keys[index].KeySpec != creations[index].KeySpec {
-			return nil, fmt.Errorf("sha256 %s already belongs to key %d", creations[index].SHA256, keys[index].ID)
-		}
+		keys[index] = convertKey(after, *after.FindKey(key.Hash))
 	}
 	if h.kind == APIKeys {
 		wait.Sleep(context.WithoutCancel(ctx), keyPropagationDelay)
@@ -87,19 +84,32 @@ func (h keyHandlers) createKeys(ctx context.Context, r *request) (any, error) {
 	return keys, nil
 }
 
-func (h keyHandlers) buildKey(current *catalog.Catalog, creation keyCreation) (catalog.Key, error) {
-	key := catalog.Key{Label: creation.Label, ReadOnly: creation.ReadOnly}
-	hash, err := hex.DecodeString(creation.SHA256)
-	if err != nil || len(hash) != len(key.Hash) || creation.SHA256 == formatSecretHash("") {
+// Parse validates the fields that need no catalog, and returns a key without ID and Tenant.
+func (k *KeyHash) Parse() (catalog.Key, error) {
+	key := catalog.Key{Label: k.Label, ReadOnly: k.ReadOnly}
+	hash, err := hex.DecodeString(k.SHA256)
+	if err != nil || len(hash) != len(key.Hash) || catalog.SecretHash(hash) == catalog.HashSecret(nil) {
 		return key, fmt.Errorf("sha256 must be the %d hexadecimal digits of a non-empty secret's hash", 2*len(key.Hash))
 	}
 	key.Hash = catalog.SecretHash(hash)
 	if err := config.CheckName(key.Label); key.Label != "" && err != nil {
 		return key, fmt.Errorf("label %w", err)
 	}
+	if !k.Expires.IsZero() {
+		if key.Expires = protocol.Window(k.Expires.Unix()).Start(); key.Expires <= 0 {
+			return key, errors.New("expires must be after 1970")
+		}
+	}
+	return key, nil
+}
+
+func (h keyHandlers) buildKey(current *catalog.Catalog, creation KeyHash) (catalog.Key, error) {
+	key, err := creation.Parse()
 	switch tenant := current.FindTenant(creation.Tenant); {
-	case h.kind == AdminTokens && creation.Tenant != "":
-		return key, errors.New("an admin token has no tenant")
+	case err != nil:
+		return key, err
+	case h.kind == AdminTokens && (creation.Tenant != "" || key.Expires != 0):
+		return key, errors.New("an admin token has no tenant, and does not expire")
 	case h.kind == AdminTokens:
 	case key.ReadOnly:
 		return key, errors.New("only an admin token can be read-only")

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -46,13 +47,10 @@ func checkCommandSize(change *catalog.Change) error {
 }
 
 // CreateKeys stores API keys and admin tokens, and sets their ID and Created. A
-// hash that is already stored is skipped, so the command can be retried.
+// key that is already stored is skipped, so the command can be retried.
 func CreateKeys(keys []catalog.Key) Command {
 	return func(current *catalog.Catalog, change *catalog.Change) error {
-		stored := make(map[catalog.SecretHash]bool, len(current.Keys))
-		for _, key := range current.Keys {
-			stored[key.Hash] = true
-		}
+		added := make(map[catalog.SecretHash]*catalog.Key, len(keys))
 		for _, key := range keys {
 			if tenant := current.GetTenant(key.Tenant); key.Tenant != 0 && (tenant == nil || tenant.Deleted) {
 				return fmt.Errorf("tenant %d does not exist", key.Tenant)
@@ -60,9 +58,13 @@ func CreateKeys(keys []catalog.Key) Command {
 			if len(key.Label) > protocol.MaxNameBytes {
 				return fmt.Errorf("label is longer than %d bytes", protocol.MaxNameBytes)
 			}
-			if !stored[key.Hash] {
+			switch stored := cmp.Or(current.FindKey(key.Hash), added[key.Hash]); {
+			case stored == nil:
 				key.ID, key.Created = getNextKeyID(current)+protocol.KeyID(len(change.Keys)), change.Time
-				change.Keys, stored[key.Hash] = append(change.Keys, key), true
+				change.Keys, added[key.Hash] = append(change.Keys, key), &key
+			case stored.Tenant != key.Tenant || stored.Label != key.Label || stored.ReadOnly != key.ReadOnly ||
+				stored.Expires != key.Expires:
+				return fmt.Errorf("sha256 %x already belongs to key %d, with other fields", key.Hash, stored.ID)
 			}
 		}
 		return nil

@@ -68,8 +68,12 @@ func describeEntities(before *catalog.Catalog, change *catalog.Change) (records 
 		records = append(records, rareRecord{"model", 0, model.ID, listModelFields(before, change, &model, actor)})
 	}
 	for _, key := range change.Keys {
+		expires := field{"expires", nil}
+		if key.Expires != 0 {
+			expires.value = formatTime(key.Expires)
+		}
 		records = append(records, rareRecord{"key", key.Tenant, 0, []field{{"key_id", key.ID}, {"label", key.Label},
-			{"admin", key.Tenant == 0}, {"read_only", key.ReadOnly}, {"revoked", key.Revoked}, actor}})
+			{"admin", key.Tenant == 0}, {"read_only", key.ReadOnly}, {"revoked", key.Revoked}, expires, actor}})
 	}
 	for _, worker := range change.Workers {
 		if old := before.GetWorker(worker.ID); old == nil || getWorkerState(old) != getWorkerState(&worker) {

@@ -179,11 +179,13 @@ func HashSecret(secret []byte) SecretHash { return sha256.Sum256(secret) }
 
 // Key is a tenant's API key or, with Tenant 0, an admin token.
 type Key struct {
-	ID       protocol.KeyID
-	Tenant   protocol.TenantID
-	Label    string
-	Hash     SecretHash
-	Created  protocol.Time
+	ID      protocol.KeyID
+	Tenant  protocol.TenantID
+	Label   string
+	Hash    SecretHash
+	Created protocol.Time
+	// Expires, unless 0, ends an API key.
+	Expires  protocol.Time
 	ReadOnly bool // admin tokens only
 	Revoked  bool
 }
@@ -195,8 +197,15 @@ func (k *Key) Code(c *codec.Coder) {
 	codec.String(c, &k.Label)
 	codec.Array(c, k.Hash[:])
 	codec.Int(c, &k.Created)
-	codec.Flags(c, &k.ReadOnly, &k.Revoked)
+	hasExpiry := k.Expires != 0 // only in format version 11
+	codec.Flags(c, &k.ReadOnly, &k.Revoked, &hasExpiry)
+	if hasExpiry {
+		codec.Int(c, &k.Expires)
+	}
 }
+
+// IsExpired reports whether the key has ended by time now.
+func (k *Key) IsExpired(now protocol.Time) bool { return k.Expires != 0 && k.Expires <= now }
 
 // Liveness is the state of a worker's lease.
 type Liveness uint8

@@ -65,6 +65,9 @@ func (c *Catalog) GetKey(id protocol.KeyID) *Key {
 	return getByID(c.Keys, uint64(findIndex(c.Keys, uint64(id), func(key *Key) uint64 { return uint64(key.ID) })+1))
 }
 
+// FindKey returns the key or token with that hash, revoked or not, or nil.
+func (c *Catalog) FindKey(hash SecretHash) *Key { return c.GetKey(c.keysByHash[hash]) }
+
 // GetLastKeyID returns the highest ID of a key or token, or 0.
 func (c *Catalog) GetLastKeyID() protocol.KeyID {
 	if len(c.Keys) == 0 {
@@ -113,11 +116,11 @@ func (c *Catalog) FindMember(name string) *Member {
 	return nil
 }
 
-// Authenticate returns the key or admin token with that secret, or nil if it is unknown, revoked or suspended.
-// The caller checks Key.Tenant: 0 is an administrator, and no tenant.
+// Authenticate returns the key or admin token with that secret, or nil if it is unknown, revoked, expired or
+// suspended. The caller checks Key.Tenant: 0 is an administrator, and no tenant.
 func (c *Catalog) Authenticate(secret []byte) *Key {
-	key := c.GetKey(c.keysByHash[HashSecret(secret)])
-	if key == nil || key.Revoked || c.Restore.Suspension.Covers(key) {
+	key := c.FindKey(HashSecret(secret))
+	if key == nil || key.Revoked || key.IsExpired(c.Time) || c.Restore.Suspension.Covers(key) {
 		return nil
 	}
 	return key
@@ -128,7 +131,7 @@ func (c *Catalog) FindSuspendedKey(secret []byte) *Key {
 	if c.Restore.Loss != LossUnacknowledged {
 		return nil
 	}
-	if key := c.GetKey(c.keysByHash[HashSecret(secret)]); key != nil && c.Restore.Suspension.Covers(key) {
+	if key := c.FindKey(HashSecret(secret)); key != nil && c.Restore.Suspension.Covers(key) {
 		return key
 	}
 	return nil

@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/guard/admin"
+)
+
+var exampleHash = strings.Repeat("ab", 32)
+
+func TestKeyHashesAreReadByColumnName(t *testing.T) {
+	hashes, err := readKeyHashes(strings.NewReader(
+		"\ufeffsha256,expires,tenant,label\r\n" + strings.ToUpper(exampleHash) + ",2027-02-01T00:00:00Z,acme,\"a, b\"\r\n"))
+	require.NoError(t, err)
+	expires := time.Date(2027, time.February, 1, 0, 0, 0, 0, time.UTC)
+	require.Equal(t, []admin.KeyHash{
+		{KeySpec: admin.KeySpec{Tenant: "acme", Label: "a, b", Expires: expires}, SHA256: exampleHash},
+	}, hashes)
+}
+
+func TestInvalidKeyHashesAreRefusedWithoutQuotingThem(t *testing.T) {
+	const header = "tenant,sha256,expires\n"
+	row := "acme," + exampleHash + ","
+	for text, expected := range map[string]string{
+		"":                                    "line 1: expected the columns",
+		"acme,sk-secret\n":                    "line 1: expected the columns",
+		"tenant,sha256,tenant\n":              "line 1: expected the columns",
+		header + "acme,sk-secret,\n":          "line 2: sha256 must be",
+		header + "sk-secret\n":                "line 2: wrong number of fields",
+		header + row + "sk-secret\n":          "line 2: expires must be",
+		header + row + "1970-01-01T00:00:00Z": "line 2: expires must be after 1970",
+		header + row + "\n" + row:             "line 3: sha256 is that of line 2",
+	} {
+		_, err := readKeyHashes(strings.NewReader(text))
+		require.ErrorContains(t, err, expected, text)
+		require.NotContains(t, err.Error(), "sk-secret")
+	}
+}
+
+func FuzzReadKeyHashes(f *testing.F) {
+	f.Add("tenant,sha256,expires\nacme," + exampleHash + ",\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		hashes, _ := readKeyHashes(strings.NewReader(text))
+		for _, hash := range hashes {
+			require.Len(t, hash.SHA256, len(exampleHash))
+		}
+	})
+}
+
+func TestExpiryIsALifetimeOrAFutureTime(t *testing.T) {
+	value := expiryValue{timeValue{new(time.Time)}}
+	require.NoError(t, value.Set("90d"))
+	require.WithinDuration(t, time.Now().Add(90*24*time.Hour), *value.Time, time.Hour)
+	require.NoError(t, value.Set("2200-01-01"))
+	require.Equal(t, 2200, value.Year())
+	for _, text := range []string{"90", "0", "-1h", "2001-01-01", "d", "soon"} {
+		require.Error(t, value.Set(text), text)
+	}
+}
