@@ -58,3 +58,18 @@ func TestExportNamesTheTicketOfACredit(t *testing.T) {
 	require.Equal(t, gjson.Get(lines[2], "completion_tokens").Raw, credit.Get("completion_tokens").Raw)
 	require.Len(t, exportLines(t, log, audit.Query{RequestID: "kept"}), 3)
 }
+
+func TestReplayAcceptsTheCreditOfAnEvictedTicket(t *testing.T) {
+	history := audittest.NewHistory(1, 1, 1)
+	lost := newDecision(1, 1, protocol.BestEffort, "lost", getTime(1))
+	history.Shards[0].AppendEntry(getTime(1), gatewayRecord, lost, newAssign(1), newCompletion(1), &record.Evict{})
+	history.Shards[0].AppendEntry(
+		getTime(30),
+		new(history.Shards[0].Ledger.FindUnsettled(1).NewCredit(protocol.CodeWorkerLost)),
+	)
+	history.RenewLeases()
+	replay, err := openHistory(t, history).Replay(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, replay.Err())
+	require.EqualValues(t, 1, replay.Tenants[0].CreditedRequests)
+}

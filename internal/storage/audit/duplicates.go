@@ -84,7 +84,10 @@ func (c *duplicateCheck) run() (err error) {
 			return err
 		}
 		for index := range earlier {
-			if first := &earlier[index]; first.IsTaken() && first.Window+retention > tickets[index].Window {
+			first := &earlier[index]
+			// A credit stores the entry of its ticket again.
+			isCredit := tickets[index].IsCredited && first.Ticket == tickets[index].Ticket
+			if first.IsTaken() && !isCredit && first.Window+retention > tickets[index].Window {
 				c.reportViolation(c.shard.Group(), "ticket %s has the request ID of ticket %s",
 					tickets[index].Ticket.AppendText(nil, c.shard), first.Ticket.AppendText(nil, c.shard))
 			}

@@ -239,9 +239,16 @@ func (s *scan) selectsCredit(credit *record.Credit, now protocol.Time) bool {
 
 func (s *scan) setDecision(target *event, decision *record.Decision, gateway protocol.Incarnation) {
 	attempt := &decision.Attempt
-	target.request = request{arrival: attempt.Arrival, size: attempt.Size, tenant: attempt.Tenant, model: s.getModel(attempt),
-		class: decision.Class, conforming: decision.Conforming, stream: attempt.Stream,
-		outsideShare: decision.OutsideShare}
+	target.request = request{
+		arrival:      attempt.Arrival,
+		size:         attempt.Size,
+		tenant:       attempt.Tenant,
+		model:        s.getModel(attempt),
+		class:        decision.Class,
+		conforming:   decision.Conforming,
+		stream:       attempt.Stream,
+		outsideShare: decision.OutsideShare,
+	}
 	if decision.Cause != protocol.CodeNone {
 		target.kind, target.outcome.Cause = eventRefuse, decision.Cause
 	}
