@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"runtime"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/gateway/httpserver"
@@ -33,6 +32,7 @@ func (g *gateway) unlock() {
 // output, and returns the time until the machine's next timer. No write blocks.
 func (g *gateway) finishRound() time.Duration {
 	now := g.lock()
+	g.machine.Workers.SetStreamGap(g.loop.GetStreamGap())
 	next := g.machine.Advance(now)
 	g.sendKeepalives(now)
 	g.dirty, g.flushing = g.flushing, g.dirty
@@ -57,8 +57,7 @@ func (g *gateway) finishRound() time.Duration {
 	clear(list.clients)
 	list.peers, list.clients = list.peers[:0], list.clients[:0]
 	if hasQueuedTokens && g.writeQueuedTokens() {
-		g.loop.RequestRound()
-		runtime.Gosched() // The loop may not sleep before that round.
+		g.loop.SkipSleep()
 	}
 	return next - g.readMonotonic()
 }

@@ -15,9 +15,8 @@ import (
 
 const (
 	// A round writes for as long as the rest of the loop took since the last writes, within these limits.
-	// The minimum is the usual interval between rounds, so that the loop does not sleep beside a backlog.
-	minWriteTime = eventloop.DefaultMaxInterval
-	maxWriteTime = 2 * minWriteTime
+	minWriteTime = 2 * time.Millisecond
+	maxWriteTime = 4 * time.Millisecond
 	// writesPerBatch, for each processor, are made between two readings of the clock.
 	writesPerBatch = 48
 	// maxQueuedWriteBytes is the output of one client that may wait. A longer write costs more than its system call.

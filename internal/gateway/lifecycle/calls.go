@@ -24,6 +24,7 @@ type WorkerClient struct {
 	lastCall    uint64
 	calls       handleTable
 	links       linkPool
+	streamGap   time.Duration // see SetStreamGap
 	nextPredial time.Duration
 	// predialAddresses is listAddresses at the workersVersion predialVersion.
 	predialAddresses []string
@@ -170,6 +171,7 @@ func (w *WorkerClient) startCall(request *Request) {
 	call.link = link
 	call.linkIndex = len(link.calls)
 	link.calls = append(link.calls, request)
+	link.hasStream = link.hasStream || request.Attempt.Stream
 	if link.connected {
 		w.writeCall(request)
 	}

@@ -47,6 +47,9 @@ type Link struct {
 	acks      ackQueue
 	reads     readQueue
 	uploads   uploadQueue
+	// streamGap is that of the last protocol.LinkOptions. hasStream says that calls has had a stream since it was empty.
+	streamGap time.Duration
+	hasStream bool
 	// inlineBytes counts the bodies in Dispatches since the last Ping of countInlineBody.
 	inlineBytes int
 	// pendingPingCount Pings have no answer yet.

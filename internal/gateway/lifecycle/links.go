@@ -24,7 +24,7 @@ func (w *WorkerClient) HandleWorkerConnect(now time.Duration, link *Link) {
 	w.recordFrame(now, link)
 	link.connected = !link.closed
 	if link.connected && link.name.bulk {
-		w.output.SendToWorker(link, protocol.FrameLinkOptions, &protocol.LinkOptions{IsBulk: true})
+		w.sendOptions(link)
 	}
 	for _, request := range link.calls {
 		w.writeCall(request)
@@ -82,6 +82,15 @@ func (w *WorkerClient) HandleWorkerFrame(
 		w.HandleWorkerPong(now, link)
 	}
 	return err
+}
+
+// SetStreamGap sets protocol.LinkOptions.StreamGap, for the links that carry streams.
+func (w *WorkerClient) SetStreamGap(gap time.Duration) { w.streamGap = gap }
+
+func (w *WorkerClient) sendOptions(link *Link) {
+	link.streamGap = w.streamGap
+	w.output.SendToWorker(link, protocol.FrameLinkOptions,
+		&protocol.LinkOptions{IsBulk: link.name.bulk, StreamGap: link.streamGap})
 }
 
 func (w *WorkerClient) sendPing(link *Link) {
@@ -157,6 +166,10 @@ func (w *WorkerClient) tickLinks() {
 	for _, link := range w.links.all {
 		if link.acks.isFlushDue(w.now) {
 			w.links.flushAcks(link)
+		}
+		link.hasStream = link.hasStream && len(link.calls) > 0
+		if link.hasStream && link.connected && link.streamGap != w.streamGap {
+			w.sendOptions(link)
 		}
 		if !link.connected || len(link.calls) > 0 || link.suspected {
 			w.checkSilence(link, ownDelay)

@@ -60,6 +60,25 @@ func TestOnlyBestEffortStreamsAndLargeBodiesUseTheBulkLink(t *testing.T) {
 	}
 }
 
+func TestStreamGapReachesOnlyLinksWithStreams(t *testing.T) {
+	for isStream, expected := range map[bool][]time.Duration{false: nil, true: {time.Second, 0}} {
+		h, request := newHarness(t, 1, RouteDirect), newRequest(assuredTenant)
+		request.Attempt.Stream = isStream
+		var gaps []time.Duration
+		h.handleWorkerFrame = func(_ protocol.Frame, message codec.Codable) {
+			if options, isOptions := message.(*protocol.LinkOptions); isOptions {
+				gaps = append(gaps, options.StreamGap)
+			}
+		}
+		h.startRunning(request)
+		for _, gap := range []time.Duration{time.Second, 0} {
+			h.Workers.SetStreamGap(gap)
+			h.runFor(3 * linkTickInterval)
+		}
+		require.Equal(t, expected, gaps)
+	}
+}
+
 func TestOutputBacklogShedsOnlyBestEffortStreams(t *testing.T) {
 	h := newHarness(t, 1, RouteDirect)
 	submitRequest := func(tenant protocol.TenantID, isStream bool) (isShed bool) {

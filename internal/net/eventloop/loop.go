@@ -42,10 +42,13 @@ type Loop struct {
 	poller *poller
 	start  time.Time
 	// waiting and pacer are owned by Run.
-	waiting readyQueues
-	pacer   pacer
+	waiting   readyQueues
+	pacer     pacer
+	streamGap streamGapController
 	// roundRequested is set from RequestRound until the next call of finishRound.
 	roundRequested atomic.Bool
+	// skipsSleep is set from SkipSleep to the end of its round.
+	skipsSleep bool
 	// isWaiting is set while Run may block, and so needs an interrupt.
 	isWaiting atomic.Bool
 
@@ -83,6 +86,9 @@ func (l *Loop) RequestRound() {
 	}
 }
 
+// SkipSleep starts the next round at once. Only finishRound may call it.
+func (l *Loop) SkipSleep() { l.skipsSleep = true }
+
 // Run runs rounds until ctx ends. Each round ends with finishRound, which returns
 // the longest delay before the next one.
 func (l *Loop) Run(ctx context.Context, finishRound func() time.Duration) {
@@ -105,13 +111,15 @@ func (l *Loop) Run(ctx context.Context, finishRound func() time.Duration) {
 		runWeightedBatch(len(ready), sumWeights(ready), handleInput)
 		clear(ready)
 		l.roundRequested.Store(false)
+		l.skipsSleep = false
 		delay := finishRound()
+		l.streamGap.recordRound(roundStart.Sub(l.start), time.Since(l.start))
 		if ctx.Err() != nil {
 			return
 		}
 
 		switch isPaced := l.pacer.countRound(roundStart, len(events)); {
-		case hasBacklog || !isDrained || l.hasRescheduled():
+		case hasBacklog || l.skipsSleep || !isDrained || l.hasRescheduled():
 			runtime.Gosched()
 			events = l.poller.poll(events[:0], false)
 		case isPaced:

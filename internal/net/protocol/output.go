@@ -181,7 +181,12 @@ func (s *StorageFull) Code(c *codec.Coder) {
 type LinkOptions struct {
 	// IsBulk says that the connection carries only best-effort calls. Both sides serve it after the others.
 	IsBulk bool
+	// StreamGap, unless 0, is the interval at which the worker pushes a stream's events after its first token.
+	StreamGap time.Duration
 }
 
 // Code implements codec.Codable.
-func (o *LinkOptions) Code(c *codec.Coder) { codec.Flags(c, &o.IsBulk) }
+func (o *LinkOptions) Code(c *codec.Coder) {
+	codec.Flags(c, &o.IsBulk)
+	codec.Duration(c, &o.StreamGap)
+}

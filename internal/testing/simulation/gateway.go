@@ -30,6 +30,7 @@ func (s *simulation) bootGateway(p *process) {
 		config.Guards = append(config.Guards, other.name)
 	}
 	s.gateways[p.index], g.lifecycle = g, lifecycle.New(config, g)
+	g.lifecycle.Workers.SetStreamGap(time.Duration(p.index%2) * 80 * time.Millisecond) // Every other gateway is busy.
 	g.timer = p.newTimer(func() { g.step(func(time.Duration) {}) })
 	g.timer.reset(0)
 	p.onExit = func() {

@@ -47,25 +47,25 @@ func (h *Host) appendEvents(now protocol.Time, job *Job, events []byte, isConten
 		job.stream.job = job
 	}
 	stream := job.stream
-	offset := stream.getLength()
+	offset := stream.GetLength()
 	if offset+len(events) > h.limits.MaxOutputBytes {
 		h.cancelJob(now, job, protocol.CodeOutputTooLarge)
 		return
 	}
 	if isContent && stream.contentEnd > 0 && job.isWithinTimeoutMargin(now) {
 		job.delivery.hasReachedTimeout = true
+		h.pushWaitingEvents(now, job)
 		job.requestDeliveredBytes(nil) // An executor that does not stop within the margin leaves no time to ask.
 		h.cancelJob(now, job, protocol.CodeTimeout)
 		return
 	}
-	stream.appendData(events)
+	hasPushedContent := stream.contentEnd > 0
+	stream.AppendEvents(events)
 	if isContent && stream.contentEnd == 0 {
-		stream.contentEnd = stream.getLength()
+		stream.contentEnd = stream.GetLength()
 		job.outcome.FirstToken = now.Sub(job.start)
 	}
-	for _, target := range job.attachments {
-		h.pushEvents(target, stream, uint64(offset), events)
-	}
+	h.queueEvents(now, job, events, hasPushedContent)
 }
 
 // pushEvents sends the stream's range at offset, or only the stream's length if the gateway must read the range.
@@ -95,10 +95,10 @@ func (h *Host) answerRead(session *Session, read *protocol.Read, found *output, 
 	case found == nil:
 	case found.job != nil && !found.job.acceptsClients(): // A cancellation's bill depends on no later Chunk.
 	case found.job == nil && found.Outcome.Cause != protocol.CodeNone && found.Outcome.BackendStatus == 0:
-	case h.RefusesTransfers && found.getLength() > protocol.OutputBlockBytes:
+	case h.RefusesTransfers && found.GetLength() > protocol.OutputBlockBytes:
 		chunk.Kind = protocol.ChunkWrongWorker
 	default:
-		chunk = found.newChunk(protocol.ChunkRead, read.Offset, found.readRange(read))
+		chunk = found.newChunk(protocol.ChunkRead, read.Offset, h.store.readRange(found, read))
 		if read.IsFirst && found.job == nil {
 			h.Counters.Replayed++
 		}
@@ -139,6 +139,7 @@ func (h *Host) applyAcks(now protocol.Time, session *Session, acks []protocol.Ac
 // those that may have written content without saying so yet.
 func (h *Host) cancelForClient(now protocol.Time, job *Job, reason protocol.StopReason) {
 	job.stopReason = reason
+	h.pushWaitingEvents(now, job)
 	if reason == protocol.StopCancel && job.stream != nil && job.stream.contentEnd > 0 && !job.hasDeliveredContent() {
 		for _, target := range job.attachments {
 			if !target.session.isClosed() {
@@ -182,11 +183,11 @@ func (h *Host) finishAwaitingJob(now protocol.Time, job *Job) {
 func (h *Host) sendOutcome(target attachment, result protocol.Result, finished *output) (hasPushedResponse bool) {
 	switch {
 	case finished == nil || result.Outcome.Cause != protocol.CodeNone:
-	case !finished.Stream && target.session.canPush(finished.getLength()):
+	case !finished.Stream && target.session.canPush(finished.GetLength()):
 		result.Body = finished.Output
 		hasPushedResponse = !target.session.isClosed()
 	default:
-		result.OutputBytes = uint64(finished.getLength())
+		result.OutputBytes = uint64(finished.GetLength())
 	}
 	h.sendResult(target, result)
 	return hasPushedResponse

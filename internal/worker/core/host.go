@@ -99,6 +99,7 @@ type Host struct {
 	byIncarnation  map[protocol.Incarnation]*Worker
 	attached       map[attachment]*Job
 	timers         timerheap.Heap[Job]
+	pushTimers     timerheap.Heap[Job]
 	store          outputStore
 	freeJobs       []*Job
 	queuedBytes    [priorityCount]int
@@ -141,14 +142,16 @@ func (h *Host) GetOpenJobCount() int { return h.openJobs }
 
 // GetNextDeadline returns when Advance next has work, or timerheap.Never.
 func (h *Host) GetNextDeadline() protocol.Time {
+	deadline := min(h.timers.GetNextDeadline(), h.pushTimers.GetNextDeadline())
 	if len(h.pendingStops) > 0 {
-		return min(h.pendingStops[0].checkAt, h.timers.GetNextDeadline())
+		return min(h.pendingStops[0].checkAt, deadline)
 	}
-	return h.timers.GetNextDeadline()
+	return deadline
 }
 
-// Advance carries out the timeouts and preemptions that are due, and evicts expired results.
+// Advance carries out the pushes, timeouts and preemptions that are due, and evicts expired results.
 func (h *Host) Advance(now protocol.Time) {
+	h.pushDueEvents(now)
 	for job := h.timers.PopExpired(now); job != nil; job = h.timers.PopExpired(now) {
 		worker := job.Worker
 		switch {

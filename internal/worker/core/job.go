@@ -71,6 +71,7 @@ type Job struct {
 	recipients      []uint64
 	pendingAckCount int
 	delivery        streamDelivery
+	push            streamPush
 	outcome         protocol.Outcome
 	// buffer holds the request body while queued.
 	buffer      []byte

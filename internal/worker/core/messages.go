@@ -91,7 +91,7 @@ func (h *Host) attachJob(target attachment, job *Job, dispatch *protocol.Dispatc
 		h.markUnawaited(target)
 	}
 	if job.acceptsClients() && job.stream != nil && job.stream.Stream {
-		h.pushEvents(target, job.stream, 0, job.stream.readBlock(0))
+		h.pushEvents(target, job.stream, 0, h.store.readBlock(job.stream, 0))
 	} else if job.phase == phaseRunning {
 		h.announceStart(target, job)
 	}
@@ -129,7 +129,7 @@ func (h *Host) replayResult(
 	h.Counters.Replayed++
 	result := protocol.Result{State: protocol.JobFinished, Outcome: finished.Outcome}
 	if finished.Stream {
-		h.pushEvents(target, finished, 0, finished.readBlock(0))
+		h.pushEvents(target, finished, 0, h.store.readBlock(finished, 0))
 	} else if finished.Outcome.Cause != protocol.CodeNone {
 		result.Body = finished.Output
 	}

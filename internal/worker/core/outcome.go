@@ -45,6 +45,7 @@ func (h *Host) Complete(now protocol.Time, job *Job, completion Completion) {
 	if !completion.Failed && completion.BackendStatus == 0 && !completion.IsOutputTooLarge {
 		h.appendEvents(now, job, nil, false) // It sends heldEvents.
 	}
+	h.pushWaitingEvents(now, job)
 	if job.phase == phaseRunning {
 		worker.running[job.Assignment.Priority].remove(job)
 		switch {
@@ -111,6 +112,7 @@ func (h *Host) cancelJob(now protocol.Time, job *Job, cause protocol.Code) {
 	if job.phase != phaseRunning {
 		return
 	}
+	h.pushWaitingEvents(now, job)
 	job.Worker.running[job.Assignment.Priority].remove(job)
 	job.Worker.cancelling.pushBack(job)
 	job.phase, job.outcome.Cause = phaseCancelling, cause

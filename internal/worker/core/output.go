@@ -12,8 +12,7 @@ import (
 // output is a running stream, or a completion's response or stream that a client may still need.
 type output struct {
 	key resultcache.Key
-	// Result.Blocks have protocol.OutputBlockBytes each, and Result.Output is the rest, in a buffer
-	// that is reused. Blocks never change, so the cache shares them.
+	// Result.Output is a buffer that is reused. Result.Blocks never change, so the cache shares them.
 	resultcache.Result
 	// contentEnd is the end of a stream's first events with generated content, or 0.
 	contentEnd int
@@ -85,19 +84,6 @@ func (o *output) findReader(target reader) int {
 	return slices.IndexFunc(o.readers, func(other reader) bool { return other.recipient == target.recipient })
 }
 
-func (o *output) getLength() int { return len(o.Blocks)*protocol.OutputBlockBytes + len(o.Output) }
-
-// appendData copies data. Growth never moves more than one block.
-func (o *output) appendData(data []byte) {
-	for len(o.Output)+len(data) > protocol.OutputBlockBytes {
-		count := protocol.OutputBlockBytes - len(o.Output)
-		o.Blocks = append(o.Blocks, append(o.Output, data[:count]...))
-		o.Output = make([]byte, 0, protocol.OutputBlockBytes)
-		data = data[count:]
-	}
-	o.Output = append(o.Output, data...)
-}
-
 // setBody retains the whole blocks of body, and copies the rest.
 func (o *output) setBody(body []byte) {
 	for len(body) > protocol.OutputBlockBytes {
@@ -107,21 +93,20 @@ func (o *output) setBody(body []byte) {
 	o.Output = append(o.Output[:0], body...)
 }
 
-// readBlock returns the data from offset to the end of its block, which is empty at or past the end of the output.
-func (o *output) readBlock(offset uint64) []byte {
-	if offset >= uint64(o.getLength()) {
+// readBlock returns the data from offset to the end of its protocol.OutputBlockBytes, which is empty at or past the end
+// of the output. It is valid until the next call.
+func (s *outputStore) readBlock(o *output, offset uint64) []byte {
+	length := o.GetLength()
+	if offset >= uint64(length) {
 		return nil
 	}
-	block := o.Output
-	if index := int(offset / protocol.OutputBlockBytes); index < len(o.Blocks) {
-		block = o.Blocks[index]
-	}
-	return block[offset%protocol.OutputBlockBytes:]
+	start := int(offset)
+	return o.ReadRange(start, min(start-start%protocol.OutputBlockBytes+protocol.OutputBlockBytes, length), &s.readBuffer)
 }
 
-// readRange returns the data that read asks for.
-func (o *output) readRange(read *protocol.Read) []byte {
-	data := o.readBlock(read.Offset)
+// readRange is readBlock for the data that read asks for.
+func (s *outputStore) readRange(o *output, read *protocol.Read) []byte {
+	data := s.readBlock(o, read.Offset)
 	if read.MaxBytes != 0 && (o.Stream || len(o.Blocks) > 0) {
 		return data[:min(uint64(len(data)), read.MaxBytes)]
 	}
@@ -134,7 +119,7 @@ func (o *output) newChunk(kind protocol.ChunkKind, offset uint64, data []byte) p
 	return protocol.Chunk{
 		Kind:           kind,
 		Offset:         offset,
-		RemainingBytes: max(uint64(o.getLength()), end) - end,
+		RemainingBytes: max(uint64(o.GetLength()), end) - end,
 		HasContent:     o.contentEnd > 0 && end >= uint64(o.contentEnd),
 		Data:           data,
 	}

@@ -59,6 +59,8 @@ type outputStore struct {
 	extension time.Duration
 	// cached holds the last result of find that came from the cache.
 	cached output
+	// readBuffer is for resultcache.Result.ReadRange.
+	readBuffer []byte
 }
 
 func newOutputStore(limits Limits) outputStore {
@@ -119,7 +121,7 @@ func (s *outputStore) add(key resultcache.Key, tenant protocol.TenantID, window 
 // retain charges a finished output to its tenant.
 func (s *outputStore) retain(finished *output) {
 	finished.job = nil
-	s.charge(finished, finished.getLength()+outputOverheadBytes)
+	s.charge(finished, finished.GetLength()+outputOverheadBytes)
 }
 
 // startRetention keeps a retained output for duration, or until it is fetched.
@@ -128,7 +130,7 @@ func (s *outputStore) startRetention(now protocol.Time, finished *output, durati
 	finished.storeAt = now.Add(storeDelay)
 	deadline := finished.Expiry
 	if finished.Stream ||
-		finished.getLength() > maxPushBytes { // A gateway may have to read it, even with a short retention.
+		finished.GetLength() > maxPushBytes { // A gateway may have to read it, even with a short retention.
 		deadline = max(deadline, now.Add(readTimeout))
 	}
 	s.scheduleCheck(finished, deadline)
@@ -154,7 +156,7 @@ func (s *outputStore) charge(finished *output, byteCount int) {
 
 func (s *outputStore) remove(removed *output) {
 	if removed.job == nil {
-		s.charge(removed, -removed.getLength()-outputOverheadBytes-removed.objectBytes)
+		s.charge(removed, -removed.GetLength()-outputOverheadBytes-removed.objectBytes)
 		s.expiries.Cancel(&removed.timer)
 		s.overdue.Cancel(&removed.overdueTimer)
 		s.releaseStoredCopy(removed)
@@ -191,7 +193,7 @@ func (s *outputStore) find(
 // findForRead is find, and keeps the output for the reader's later Reads.
 func (s *outputStore) findForRead(now protocol.Time, session *Session, read *protocol.Read) *output {
 	found := s.find(now, read.Tenant, read.Window, resultcache.Key{Shard: read.Shard, Ticket: read.Ticket})
-	if found == &s.cached && (len(found.Blocks) > 0 || found.Stream && read.MaxBytes != 0) {
+	if found == &s.cached && (found.GetLength() > protocol.OutputBlockBytes || found.Stream && read.MaxBytes != 0) {
 		found = s.addCopy(found.key, &found.Result)
 		found.isFetched = true
 		s.retain(found)

@@ -2,17 +2,14 @@ package core
 
 import (
 	"slices"
-	"sort"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 // A stream that its own output or tenant ends (Job.isEndedByTenant) is billed for the events that a gateway has
 // written to a client. A slow client may be far behind the executor, so the outcome waits for the gateways' offsets.
-
-// retainedMarkCount is the most contentMarks for which a recycled job keeps memory.
-const retainedMarkCount = 1024
 
 // The leader fails a ticket unbilled at its timeout. So a stream that is still generating ends earlier, by a fraction
 // of its timeout up to maxTimeoutMargin, in which the executor stops and the gateways report their offsets.
@@ -27,9 +24,22 @@ type contentMark struct {
 	isEstimated           bool
 }
 
+// codeDelta encodes the mark that follows m, or replaces m with the next one of a decoder. That takes about 3 bytes.
+func (m *contentMark) codeDelta(c *codec.Coder, next contentMark) {
+	byteCount, tokenCount := next.endOffset-m.endOffset, (int64(next.tokenCount)-int64(m.tokenCount))<<1
+	if next.isEstimated {
+		tokenCount |= 1
+	}
+	codec.Uint(c, &byteCount)
+	codec.Int(c, &tokenCount)
+	*m = contentMark{m.endOffset + byteCount, uint32(int64(m.tokenCount) + tokenCount>>1), tokenCount&1 != 0}
+}
+
 // streamDelivery relates what clients have received of a running stream to its tokens.
 type streamDelivery struct {
-	marks []contentMark
+	// marks has each contentMark.codeDelta up to lastMark.
+	marks    []byte
+	lastMark contentMark
 	// byteCount is the highest protocol.Ack.DeliveredBytes.
 	byteCount uint64
 	// errorBody is the Completion.Body of a failure whose outcome waits for Acks.
@@ -56,7 +66,7 @@ func (j *Job) isWithinTimeoutMargin(now protocol.Time) bool {
 }
 
 func (d *streamDelivery) recycle() streamDelivery {
-	if cap(d.marks) > retainedMarkCount {
+	if cap(d.marks) > retainedBufferBytes {
 		return streamDelivery{}
 	}
 	return streamDelivery{marks: d.marks[:0]}
@@ -64,8 +74,10 @@ func (d *streamDelivery) recycle() streamDelivery {
 
 func (j *Job) recordContent(tokens Tokens) {
 	if j.stream != nil {
-		mark := contentMark{uint32(j.stream.getLength()), tokens.Completion, tokens.IsEstimated}
-		j.delivery.marks = append(j.delivery.marks, mark)
+		encoder := codec.NewEncoder(j.delivery.marks)
+		j.delivery.lastMark.codeDelta(&encoder,
+			contentMark{uint32(j.stream.GetLength()), tokens.Completion, tokens.IsEstimated})
+		j.delivery.marks = encoder.GetBuffer()
 	}
 }
 
@@ -86,14 +98,15 @@ func (j *Job) requestDeliveredBytes(errorBody []byte) {
 
 // excludeUndeliveredTokens lowers the outcome's completion tokens to those of the last delivered event.
 func (j *Job) excludeUndeliveredTokens() {
-	marks, outcome := j.delivery.marks, &j.outcome
-	count := sort.Search(len(marks), func(index int) bool { return uint64(marks[index].endOffset) > j.delivery.byteCount })
-	if count == len(marks) && outcome.Cause == protocol.CodeInvalidOutput {
+	delivery, outcome := &j.delivery, &j.outcome
+	if uint64(delivery.lastMark.endOffset) <= delivery.byteCount && outcome.Cause == protocol.CodeInvalidOutput {
 		return // All content was delivered, and the final counts may be the server's own.
 	}
-	var last contentMark
-	if count > 0 {
-		last = marks[count-1]
+	var last, next contentMark
+	for decoder := codec.NewDecoder(delivery.marks); decoder.GetRemaining() > 0; last = next {
+		if next.codeDelta(&decoder, contentMark{}); uint64(next.endOffset) > delivery.byteCount {
+			break
+		}
 	}
 	if last.tokenCount < outcome.CompletionTokens {
 		outcome.CompletionTokens = last.tokenCount

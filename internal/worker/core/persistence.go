@@ -1,7 +1,6 @@
 package core
 
 import (
-	"slices"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -56,8 +55,8 @@ func getName(key resultcache.Key, result *resultcache.Result) resultstore.Name {
 
 // copyResult returns a value that stays valid.
 func copyResult(location string, key resultcache.Key, result *resultcache.Result) StoredResult {
-	blocks := append(slices.Clip(result.Blocks), slices.Clone(result.Output))
-	return StoredResult{location, getName(key, result), resultstore.Output{Blocks: blocks, IsStream: result.Stream}}
+	output := resultstore.Output{Blocks: result.CopyBlocks(), IsStream: result.Stream}
+	return StoredResult{location, getName(key, result), output}
 }
 
 func (r *StoredResult) toCachedResult(expiry protocol.Time) resultcache.Result {

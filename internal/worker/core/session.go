@@ -45,6 +45,8 @@ type Session struct {
 	silence  time.Duration
 	// receivedAt is the time of the gateway's latest frame.
 	receivedAt protocol.Time
+	// streamCount counts the calls of takePhase, whose last result is phase.
+	streamCount, phase uint32
 }
 
 // NewSession returns the state of a new connection.

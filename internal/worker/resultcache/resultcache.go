@@ -38,11 +38,13 @@ type Result struct {
 	Outcome    protocol.Outcome
 	// Stream says that the output is server-sent events instead of a response body.
 	Stream bool
-	// The output is Blocks, which the cache retains, and then Output, which it copies.
-	Blocks [][]byte
-	Output []byte
-	Expiry protocol.Time
-	Tenant protocol.TenantID
+	// The output is Blocks, which the cache retains, and then Output, which it copies. Each of Blocks has
+	// protocol.OutputBlockBytes or, if IsCompressed, is the compressed form of compressedBlockBytes.
+	Blocks       [][]byte
+	Output       []byte
+	IsCompressed bool
+	Expiry       protocol.Time
+	Tenant       protocol.TenantID
 	// Window is that of the ticket.
 	Window protocol.Window
 }
@@ -109,7 +111,7 @@ func (c *Cache) codeResult(result *Result) {
 	codec.Uint(&c.coder, &result.Assignment)
 	codec.Int(&c.coder, &result.Window)
 	result.Outcome.Code(&c.coder)
-	codec.Flags(&c.coder, &result.Stream)
+	codec.Flags(&c.coder, &result.Stream, &result.IsCompressed)
 	codec.Bytes(&c.coder, &result.Output)
 }
 
@@ -125,10 +127,7 @@ func (c *Cache) PrefetchPut(result *Result) {
 // Put copies result into the cache, unless it would occupy more than half of the byte limit.
 func (c *Cache) Put(now protocol.Time, key Key, result *Result) {
 	size := maxHeaderBytes + len(result.Output)
-	blockBytes := 0
-	for _, block := range result.Blocks {
-		blockBytes += len(block)
-	}
+	blockBytes := result.GetLength() - len(result.Output) // CopyBlocks may expand the whole cache.
 	if result.Expiry <= now || size+blockBytes+indexEntryBytes > c.maxBytes/2 {
 		return
 	}

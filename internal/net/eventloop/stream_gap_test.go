@@ -1,0 +1,40 @@
+package eventloop
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestStreamGapSettlesAtTheLowestStepThatLeavesTheLoopIdleTime(t *testing.T) {
+	const writeTime, tokenInterval, roundInterval = 10 * time.Microsecond, 20 * time.Millisecond, 2 * time.Millisecond
+	var loop Loop
+	var now time.Duration
+	runStreams := func(streamCount int, duration time.Duration) (changeCount int) {
+		for end := now + duration; now < end; now += roundInterval {
+			gap := loop.GetStreamGap()
+			busyTime := time.Duration(streamCount) * writeTime * roundInterval / max(gap, tokenInterval)
+			loop.streamGap.recordRound(now, now+min(busyTime, roundInterval))
+			if loop.GetStreamGap() != gap {
+				changeCount++
+			}
+		}
+		return changeCount
+	}
+	for _, test := range []struct {
+		streamCount int
+		timeout     time.Duration
+		expected    time.Duration
+	}{
+		{1000, time.Second, 0},
+		{1300, time.Second, streamGapStep},
+		{20_000, time.Second, MaxStreamGap},
+		{2000, 5 * time.Second, streamGapStep},
+		{100, 5 * time.Second, 0},
+	} {
+		runStreams(test.streamCount, test.timeout)
+		require.Equal(t, test.expected, loop.GetStreamGap(), "%d streams", test.streamCount)
+		require.Zero(t, runStreams(test.streamCount, time.Minute), "changes with %d streams", test.streamCount)
+	}
+}
