@@ -69,6 +69,8 @@ func newWorkerCommand() *cobra.Command {
 		config.Simulator.StallTimeout,
 		"time without progress on any request after which the executor is checked for a hang",
 	)
+	flags.DurationVar(&config.DrainTimeout, "drain-timeout", 0,
+		"on SIGTERM, serve for up to this long while the floors need this worker, then stop as a drained one does")
 	flags.DurationVar(
 		&config.ShutdownTimeout,
 		"shutdown-timeout",

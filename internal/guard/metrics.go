@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/floorguard/floorguard/internal/guard/control"
 	"github.com/floorguard/floorguard/internal/guard/routing"
 	"github.com/floorguard/floorguard/internal/guard/stats"
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -134,7 +135,10 @@ func (n *Node) collectModels(w metricWriter) {
 	if !routing.IsCatalogFresh(n.Now(), current.Time) {
 		return
 	}
+	desiredWorkers := control.ComputeDesiredWorkers(current)
 	for _, model := range current.Models {
+		w.writeGauge("desired_workers", "Workers that the floors and the recent traffic need.",
+			float64(desiredWorkers[model.ID]), "model", model.Name)
 		w.writeGauge("live_workers", "Workers that count as capacity.", float64(model.LiveWorkers), "model", model.Name)
 		w.writeGauge(
 			"live_capacity_rps",
@@ -195,43 +199,10 @@ func (n *Node) collectShard(w metricWriter, group string, counts *stats.Summary)
 		"group",
 		group,
 	)
-	for class, count := range counts.Admitted {
-		name := protocol.Class(class).String()
-		w.writeCounter("admitted_total", "Tickets issued.", count, "group", group, "class", name)
-		buckets, total := map[float64]uint64{}, uint64(0)
-		for bucket, count := range counts.Latency[class].Buckets {
-			total += count
-			if bucket%2 == 1 && bucket < exportedBucketCount {
-				buckets[stats.GetUpperBound(bucket).Seconds()] = total
-			}
-		}
-		description := newDesc("request_latency_seconds", "Time from arrival to completion, or to a stream's first token.",
-			[]string{"group", group, "class", name})
-		w <- prometheus.MustNewConstHistogram(description, total, counts.Latency[class].Sum.Seconds(), buckets)
-	}
-	w.writeCounter("completed_total", "Tickets completed.", counts.Outcomes[protocol.CodeNone], "group", group)
-	for cause := protocol.CodeOverloaded; cause < protocol.CodeCount; cause++ {
-		switch labels := []string{"group", group, "code", cause.String()}; {
-		case cause < protocol.CodeGuardUnavailable:
-			w.writeCounter("refused_total", "Refusals logged.", counts.Refused[cause], labels...)
-		case cause > protocol.CodeGuardUnavailable:
-			w.writeCounter("failed_total", "Tickets failed.", counts.Outcomes[cause], labels...)
-		}
-	}
+	collectModelRequests(w, group, n.GetCatalog(), counts.Models)
 	for _, cause := range []protocol.Code{protocol.CodeCancelled, protocol.CodeWorkerLost, protocol.CodeGatewayLost} {
 		w.writeCounter("credited_total", "Bills reversed because their results were lost.", counts.Credits[cause],
 			"group", group, "code", cause.String())
-	}
-	for _, cause := range []protocol.Code{protocol.CodeOverloaded, protocol.CodeGuardUnavailable} {
-		w.writeCounter(
-			"shed_total",
-			"Requests that gateways answered alone.",
-			counts.Shed[cause],
-			"group",
-			group,
-			"code",
-			cause.String(),
-		)
 	}
 	for reason := protocol.OverrideNone + 1; reason < protocol.OverrideCount; reason++ {
 		w.writeCounter(

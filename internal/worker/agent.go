@@ -47,6 +47,8 @@ type agent struct {
 	lastLeases time.Time
 	gateways   map[*peer]struct{}
 	commits    commitTracker
+	// requestsStop is set from the start of a shutdown with a Config.DrainTimeout.
+	requestsStop bool
 	// wasDrained is set if a shutdown has seen a drain. Restored guards can grant a lease without the drain before they
 	// raise the epoch.
 	wasDrained bool

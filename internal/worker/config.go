@@ -49,6 +49,10 @@ type Config struct {
 	DataDirectory string
 	// ImportedResults, unless empty, is a file in which release 0.3.0 saved results of this cluster.
 	ImportedResults string
+	// DrainTimeout, unless 0, is how long a shutdown waits until the floors no longer need the workers. They then stop
+	// as drained ones do. It is 0 by default because a full stop would wait for it; set it where a program stops
+	// workers (journal/fleets.md).
+	DrainTimeout time.Duration
 	// ShutdownTimeout bounds how long a graceful shutdown waits for open jobs, and for readers that lose no result.
 	ShutdownTimeout time.Duration
 	// CoalesceInterval is the time between the event loop's rounds under load; 0 disables pacing.
@@ -103,6 +107,8 @@ func (c *Config) validate() error {
 		return errors.New("--guards is required: give the addresses of the guards as HOST:PORT,HOST:PORT")
 	case c.CoalesceInterval < 0 || c.CoalesceInterval > eventloop.MaxInterval:
 		return fmt.Errorf("--coalesce-interval is %s, expected 0 to %s", c.CoalesceInterval, eventloop.MaxInterval)
+	case c.DrainTimeout < 0:
+		return fmt.Errorf("--drain-timeout is %s, expected 0 or more", c.DrainTimeout)
 	case c.ShutdownTimeout < 0:
 		return fmt.Errorf("--shutdown-timeout is %s, expected 0 or more", c.ShutdownTimeout)
 	}

@@ -90,6 +90,7 @@ func (s *heartbeatSender) sendHeartbeats(conns []*transport.Conn, shouldPing boo
 	s.heartbeats.SentAt = s.agent.host.EstimateLeaseClock(now)
 	s.heartbeats.Workers = s.agent.host.BuildHeartbeats(s.heartbeats.Workers[:0])
 	s.heartbeats.StoreProblem = s.agent.stores.writeProblem
+	s.heartbeats.RequestsStop = s.agent.requestsStop
 	s.agent.mutex.Unlock()
 	for _, conn := range conns {
 		conn.Enqueue(protocol.FrameHeartbeats, &s.heartbeats)

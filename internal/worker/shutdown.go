@@ -24,6 +24,21 @@ const (
 	minOutageTimeout = 30 * time.Second
 )
 
+// waitUntilStopGranted keeps serving until no hosted worker counts as capacity, for at most Config.DrainTimeout.
+func (a *agent) waitUntilStopGranted(ctx context.Context) {
+	logger, timeout := a.config.Logger, a.config.DrainTimeout
+	logger.Info("serving until the floors no longer need this worker", "timeout", timeout.String())
+	isGranted := wait.Until(ctx, timeout, shutdownPollInterval, func() bool {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.requestsStop = true
+		return !slices.ContainsFunc(a.host.GetWorkers(), (*core.Worker).MayBeCapacity)
+	})
+	if !isGranted {
+		logger.Warn("stopping without the guards' consent, which may cause a shortfall", "timeout", timeout.String())
+	}
+}
+
 // shutDown withdraws the capacity, stores the unfetched results, finishes the jobs, and returns once no client needs
 // this process.
 func (a *agent) shutDown(ctx context.Context) {
@@ -86,7 +101,7 @@ func (a *agent) recordLeasesLocked(now protocol.Time, leases *protocol.Leases) {
 // isDrainedLocked reports whether an operator has taken a hosted worker out of service, so that no next process is
 // expected.
 func (a *agent) isDrainedLocked() bool {
-	return a.wasDrained ||
+	return a.wasDrained || a.requestsStop ||
 		slices.ContainsFunc(a.host.GetWorkers(), func(worker *core.Worker) bool { return worker.Lease.IsDrained })
 }
 

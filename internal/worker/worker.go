@@ -110,6 +110,9 @@ func Run(ctx context.Context, config Config) error {
 	defer cancelEpoch()
 	select {
 	case <-ctx.Done():
+		if config.DrainTimeout > 0 && !config.ResumesShutdown {
+			a.waitUntilStopGranted(epochContext)
+		}
 		a.stores.goroutines.Go(func() { a.closeLog(context.WithoutCancel(ctx)) })
 		a.shutDown(epochContext)
 	case <-epochContext.Done():

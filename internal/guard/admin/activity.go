@@ -97,7 +97,7 @@ func (s *server) getActivity(ctx context.Context, r *request) (any, error) {
 		}
 		contracts := selectContracts(current, shard.ID, r.URL.Query()["tenant"])
 		s.node.ReadShardStats(shard.ID, func(counts *stats.Collector, state *ledger.Ledger) {
-			entry := buildShardActivity(&counts.Totals)
+			entry := buildShardActivity(counts)
 			entry.ID = int(shard.ID)
 			entry.Leader = leader.Name
 			entry.Time = s.node.Now().UTC()
@@ -162,7 +162,8 @@ func selectContracts(current *catalog.Catalog, shard protocol.ShardID, tenantNam
 	})
 }
 
-func buildShardActivity(counts *stats.Totals) ShardActivity {
+func buildShardActivity(collector *stats.Collector) ShardActivity {
+	counts := collector.SumRequests()
 	activity := ShardActivity{
 		Gaps:      [][2]protocol.Window{},
 		Overrides: map[string]uint64{},
@@ -171,7 +172,7 @@ func buildShardActivity(counts *stats.Totals) ShardActivity {
 		Totals: map[string]uint64{
 			"refused":  sumCounts(counts.Refused[:]) + sumCounts(counts.Shed[:]),
 			"failed":   sumCounts(counts.Outcomes[:]) - counts.Outcomes[protocol.CodeNone],
-			"proposed": counts.Proposed,
+			"proposed": collector.Proposed,
 		},
 	}
 	for class, count := range counts.Admitted {
@@ -180,7 +181,7 @@ func buildShardActivity(counts *stats.Totals) ShardActivity {
 		activity.Latency[name] = slices.Clone(counts.Latency[class].Buckets[:])
 	}
 	for reason := protocol.OverrideNone + 1; reason < protocol.OverrideCount; reason++ {
-		activity.Overrides[reason.String()] = counts.Overrides[reason]
+		activity.Overrides[reason.String()] = collector.Overrides[reason]
 	}
 	return activity
 }

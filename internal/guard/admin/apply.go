@@ -13,9 +13,6 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
-// deadlineHeadroom is the least ratio of capacity to floors at which P7 holds.
-const deadlineHeadroom = 1.25
-
 const applyPath = "/v1/apply"
 
 // routeApply treats a dry run as a read, which needs no fencing token and accepts a read-only admin token.
@@ -137,7 +134,7 @@ func listWarnings(body ApplyRequest, after *catalog.Catalog) []string {
 	floorSums := catalog.SumFloors(after.Plans.GetLatest().Contracts)
 	for _, model := range after.Models {
 		floorSum := model.EstimateRPS(floorSums[model.ID])
-		if required := deadlineHeadroom * float64(floorSum); float64(model.LiveCapacityRPS) < required {
+		if required := control.DeadlineHeadroom * float64(floorSum); float64(model.LiveCapacityRPS) < required {
 			warnings = append(
 				warnings,
 				fmt.Sprintf(
@@ -145,7 +142,7 @@ func listWarnings(body ApplyRequest, after *catalog.Catalog) []string {
 					model.Name,
 					model.LiveCapacityRPS,
 					floorSum,
-					deadlineHeadroom,
+					control.DeadlineHeadroom,
 					required,
 				),
 			)

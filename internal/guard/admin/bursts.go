@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/guard/control"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
@@ -18,7 +19,7 @@ type burstLoad struct {
 func (l burstLoad) getExcess() int64 { return l.dueCount - l.startCount }
 
 // findWorstBurstLoad returns the load with the largest excess when all contracts of model burst at once, or the
-// zero value if none has one. Declared capacity is a lower bound on the workers' rate, so it allows deadlineHeadroom.
+// zero value if none has one. Declared capacity is a lower bound on the workers' rate, so it allows control.DeadlineHeadroom.
 func findWorstBurstLoad(model catalog.Model, plan *catalog.Plan) (worst burstLoad) {
 	var contracts []catalog.Contract
 	var floorSum float64
@@ -29,7 +30,7 @@ func findWorstBurstLoad(model catalog.Model, plan *catalog.Plan) (worst burstLoa
 		}
 	}
 	slices.SortFunc(contracts, func(a, b catalog.Contract) int { return cmp.Compare(a.Deadline, b.Deadline) })
-	capacityRPS := deadlineHeadroom * max(float64(model.LiveCapacityRPS), floorSum)
+	capacityRPS := control.DeadlineHeadroom * max(float64(model.LiveCapacityRPS), floorSum)
 	var dueCount, dueRPS float64
 	var interval time.Duration
 	for _, contract := range contracts {

@@ -130,10 +130,10 @@ func listModels(current *catalog.Catalog, isSummary bool) []ModelStatus {
 			lendings[lending.Model] = lending.Explain()
 		}
 	}
-	models := []ModelStatus{}
+	models, desiredWorkers := []ModelStatus{}, control.ComputeDesiredWorkers(current)
 	for _, model := range current.Models {
 		status := convertModel(&model)
-		status.Lending = lendings[model.ID]
+		status.Lending, status.DesiredWorkers = lendings[model.ID], desiredWorkers[model.ID]
 		models = append(models, status)
 	}
 	return models
@@ -265,6 +265,9 @@ func listWorkers(current *catalog.Catalog, controlReports, shardReports []replic
 			return !report.HasCounts || worker.Drained && !isDrainKnown
 		})
 		status.State, status.Reason = describeWorker(&worker, problems[worker.ID].Backend, avoidance[worker.ID])
+		if status.Reason == "" && problems[worker.ID].AwaitsStop {
+			status.Reason = "waits to stop until the floors no longer need it"
+		}
 		workers = append(workers, status)
 	}
 	slices.SortStableFunc(workers, func(a, b WorkerStatus) int {

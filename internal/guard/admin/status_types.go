@@ -76,6 +76,8 @@ type ModelStatus struct {
 	ReservedRPS     uint64 `json:"reserved_rps"`
 	ShortfallRPS    uint64 `json:"shortfall_rps"`
 	HeadroomRPS     uint64 `json:"headroom_rps"`
+	// DesiredWorkers is the metric floorguard_desired_workers. A ZoneStatus omits it.
+	DesiredWorkers uint64 `json:"desired_workers,omitzero"`
 	// Lending says why idle slots are not lent to best-effort requests.
 	Lending string `json:"lending,omitempty"`
 }

@@ -25,6 +25,8 @@ type cluster struct {
 	alive    []bool
 	zones    []string // by worker, or nil
 	interval time.Duration
+	// stoppingCount is the count of the first workers that request to stop.
+	stoppingCount int
 	// plantFault, if set, changes each change before it is committed.
 	plantFault    func(*catalog.Catalog, *catalog.Change)
 	lastViolation error
@@ -55,7 +57,8 @@ func (c *cluster) step(command control.Command) error {
 			if c.zones != nil {
 				heartbeat.Registration.Zone = c.zones[index]
 			}
-			c.leader.HandleHeartbeats(&protocol.Heartbeats{Workers: []protocol.Heartbeat{heartbeat}})
+			c.leader.HandleHeartbeats(&protocol.Heartbeats{Workers: []protocol.Heartbeat{heartbeat},
+				RequestsStop: index < c.stoppingCount})
 		}
 	}
 	change, commandErr := c.leader.Step(c.now, c.interval, 0, command)

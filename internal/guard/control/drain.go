@@ -80,7 +80,7 @@ func SetWorkersDrained(selector WorkerSelector, drained, force bool) Command {
 			workers[index].Drained = drained
 		}
 		if drained && !force {
-			if err := checkWithdrawal(current, current.Apply(&catalog.Change{Workers: workers})); err != nil {
+			if err := checkWithdrawal(current, applyWorkers(current, workers)); err != nil {
 				subject := fmt.Sprintf("%d workers", len(workers))
 				if len(workers) == 1 {
 					subject = fmt.Sprintf("worker %q", workers[0].Name)
@@ -91,6 +91,13 @@ func SetWorkersDrained(selector WorkerSelector, drained, force bool) Command {
 		change.Workers = append(change.Workers, workers...)
 		return nil
 	}
+}
+
+// applyWorkers returns current with changed workers, and otherwise as it is.
+func applyWorkers(current *catalog.Catalog, workers []catalog.Worker) *catalog.Catalog {
+	next := *current
+	next.Workers = current.Apply(&catalog.Change{Workers: workers}).Workers
+	return &next
 }
 
 // checkWithdrawal returns an error, as a verb phrase, if the workers that only before has are needed for the floors of

@@ -41,6 +41,10 @@ type Leader struct {
 	created      []protocol.ShardReport
 	gateways     []protocol.GatewayRegistration // for the next step
 	urgent       bool
+	// traffic has each shard's last report. It never expires, so that an outage does not shrink the fleet.
+	traffic        map[protocol.ShardID][]protocol.Traffic
+	hasNewTraffic  bool
+	nextStopReview time.Duration // in Elapsed
 }
 
 type shardReport struct {
@@ -51,7 +55,7 @@ type shardReport struct {
 // NewLeader starts a leadership on the committed catalog.
 func NewLeader(current *catalog.Catalog) *Leader {
 	leader := &Leader{catalog: new(catalog.Catalog), leadingSince: current.Elapsed, workers: newWorkerTracker(),
-		reports: map[protocol.ShardID]shardReport{}, urgent: true}
+		reports: map[protocol.ShardID]shardReport{}, traffic: map[protocol.ShardID][]protocol.Traffic{}, urgent: true}
 	leader.SetCatalog(current)
 	return leader
 }
@@ -73,6 +77,10 @@ func (l *Leader) IsStepUrgent() bool { return l.urgent }
 // HandleShardReport takes a shard's acknowledgement and demand, and retains the report.
 func (l *Leader) HandleShardReport(report protocol.ShardReport) {
 	if report.Epoch != l.catalog.Restore.Epoch { // Its plan versions, or its shard, may be of a lost history.
+		return
+	}
+	if report.IsTraffic {
+		l.traffic[report.Shard], l.hasNewTraffic = report.Traffic, true
 		return
 	}
 	if report.CreatedBy != 0 {
@@ -131,6 +139,8 @@ func (l *Leader) Step(
 	l.confirmTenantIDs(&change)
 	l.confirmCreatedShards(&change)
 	l.updateWorkers(&change)
+	l.grantStops(&change)
+	l.updateTraffic(&change)
 	l.updateGateways(&change)
 	addBoundaryPlans(current, &change)
 	l.updateOwnerships(&change)

@@ -60,8 +60,20 @@ type renewal struct {
 	updatesCancelDelay                            bool
 }
 
+// getHealth returns the health to commit for worker. A granted stop outlasts the heartbeats that still request it.
+func (r *renewal) getHealth(worker *catalog.Worker) protocol.WorkerHealth {
+	if r.problems.AwaitsStop && worker.Health == protocol.WorkerStopping {
+		return protocol.WorkerStopping
+	}
+	return r.health
+}
+
 // WorkerProblems has the protocol.Heartbeat.Problem and the protocol.Heartbeats.StoreProblem of a worker.
-type WorkerProblems struct{ Backend, Store string }
+type WorkerProblems struct {
+	Backend, Store string
+	// AwaitsStop is protocol.Heartbeats.RequestsStop.
+	AwaitsStop bool `json:",omitzero"`
+}
 
 type pendingRegistration struct {
 	protocol.Heartbeat
@@ -136,7 +148,7 @@ func (l *Leader) handleHeartbeat(heartbeat *protocol.Heartbeat, process *protoco
 		// A delayed heartbeat after a silence may be the last one, so only its send time counts.
 		isTimely := l.catalog.Elapsed-sentAt <= renewalInterval || l.catalog.Elapsed-latest.receivedAt <= 2*renewalInterval
 		latest.isAdvanced = latest.isAdvanced || isTimely && sentAt > latest.sentAt
-		latest.health = heartbeat.Health
+		latest.health, latest.problems.AwaitsStop = heartbeat.Health, process.RequestsStop
 		latest.problems.Backend = heartbeat.Problem[:min(len(heartbeat.Problem), protocol.MaxProblemBytes)]
 		latest.problems.Store = process.StoreProblem[:min(len(process.StoreProblem), protocol.MaxProblemBytes)]
 		latest.cancelDelay, latest.updatesCancelDelay = heartbeat.Registration.CancelDelay, heartbeat.UpdatesCancelDelay
@@ -147,7 +159,7 @@ func (l *Leader) handleHeartbeat(heartbeat *protocol.Heartbeat, process *protoco
 		latest.isReceived = true
 		tracker.renewals[worker.ID] = latest
 		lease.Health, lease.IsDrained = worker.Health, worker.Drained
-		if worker.Health == heartbeat.Health && worker.Liveness == catalog.Live {
+		if worker.Health == latest.getHealth(worker) && worker.Liveness == catalog.Live {
 			lease.State = protocol.LeaseGranted
 		} else {
 			l.urgent = true
@@ -276,7 +288,7 @@ func (l *Leader) renewWorker(worker catalog.Worker, change *catalog.Change) cata
 		}
 		latest.isReceived, latest.isAdvanced = false, false
 		l.workers.renewals[worker.ID] = latest
-		worker.Health, worker.Liveness = latest.health, catalog.Live
+		worker.Health, worker.Liveness = latest.getHealth(&worker), catalog.Live
 		if latest.updatesCancelDelay {
 			worker.CancelDelay = latest.cancelDelay
 			worker.PrefillTokenTime = latest.prefillTokenTime

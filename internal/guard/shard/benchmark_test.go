@@ -230,7 +230,8 @@ func benchmarkStages(b *testing.B, rate, gatewayCount, attemptCount int) {
 	}
 	requestCount := b.N * attemptCount * gatewayCount
 	require.Zero(b, counts.Voided)
-	require.EqualValues(b, requestCount, counts.Admitted[protocol.Assured]+counts.Admitted[protocol.BestEffort])
+	admitted := counts.SumRequests().Admitted
+	require.EqualValues(b, requestCount, admitted[protocol.Assured]+admitted[protocol.BestEffort])
 	b.ReportMetric(float64(logBytes)/float64(requestCount), "log-bytes/request")
 	for name, total := range totals {
 		b.ReportMetric(float64(total)/float64(requestCount), name+"-ns/request")

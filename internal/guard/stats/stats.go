@@ -70,17 +70,11 @@ type account struct {
 
 // Totals are the counts of one replica since its process started.
 type Totals struct {
-	Admitted  [2]uint64 // by class
-	Refused   [codeCount]uint64
-	Shed      [codeCount]uint64
-	Outcomes  [codeCount]uint64
 	Credits   [codeCount]uint64 // by cause
 	Overrides [protocol.OverrideCount]uint64
 	// Proposed counts the decisions that had a proposal.
 	Proposed uint64
 	Voided   uint64
-	// Latency is by class, from arrival to the completion, or to the first token of a stream.
-	Latency [2]Histogram
 
 	OpenTickets, UnsettledTickets int
 	LearnerFallback               bool
@@ -100,6 +94,7 @@ type Collector struct {
 	StartTime protocol.Time
 	// replayedTotals takes the place of Totals for those entries, and is never read.
 	replayedTotals Totals
+	models         modelCounter
 	// accounts has nil for an account that had no request under a contract.
 	accounts  []*account
 	latencies [WindowCount]latencyWindow
@@ -280,9 +275,9 @@ func (c *Collector) countDecision(state *ledger.Ledger, decision *record.Decisio
 	}
 	isAdmitted := decision.Cause == protocol.CodeNone
 	if isAdmitted {
-		totals.Admitted[decision.Class]++
+		c.selectCounts(state, decision.Attempt.Model).Admitted[decision.Class]++
 	} else {
-		totals.Refused[decision.Cause]++
+		c.selectCounts(state, decision.Attempt.Model).Refused[decision.Cause]++
 	}
 	attempt := &decision.Attempt
 	index, found := state.FindAccount(attempt.Tenant, attempt.Model)
@@ -314,7 +309,7 @@ func (c *Collector) countDecision(state *ledger.Ledger, decision *record.Decisio
 }
 
 func (c *Collector) countOutcome(state *ledger.Ledger, ticket *ledger.Ticket, outcome *protocol.Outcome) {
-	totals := c.selectTotals(state)
+	totals := c.selectCounts(state, state.GetAccounts()[ticket.Account].Model)
 	totals.Outcomes[min(int(outcome.Cause), codeCount-1)]++
 	if ticket.Stream {
 		delete(c.lateStreams, ticket.ID)
@@ -322,6 +317,7 @@ func (c *Collector) countOutcome(state *ledger.Ledger, ticket *ledger.Ticket, ou
 	now := state.Time.Window()
 	latency := outcome.GetLatency(ticket.Arrival, state.Time)
 	if outcome.Cause == protocol.CodeNone {
+		totals.Execution += outcome.Execution
 		totals.Latency[ticket.Class].add(latency)
 		recent := &c.latencies[uint64(now)%WindowCount]
 		if recent.window != now {
@@ -369,7 +365,7 @@ func (c *Collector) addGatewayCounts(state *ledger.Ledger, counts *protocol.Coun
 		c.countLateResponses(state, &late)
 	}
 	for _, shed := range counts.Shed {
-		c.selectTotals(state).Shed[min(int(shed.Cause), codeCount-1)] += uint64(shed.Count)
+		c.selectCounts(state, shed.Model).Shed[min(int(shed.Cause), codeCount-1)] += uint64(shed.Count)
 		if shed.Model != 0 || !shed.MayBeInFloor() {
 			c.countShed(state, &shed, shed.Model)
 			continue

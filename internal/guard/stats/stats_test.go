@@ -337,11 +337,12 @@ func TestRequestsBeforeTheProcessStartAreInNoCounter(t *testing.T) {
 	openTicket := r.startTicket(false)
 	r.advance(time.Second, newShed(start, 1, 7))
 	require.Equal(t, stats.Totals{OpenTickets: 1, UnsettledTickets: 1}, r.summarize().Totals)
+	require.Empty(t, r.summarize().Models)
 
 	r.advance(time.Second, newShed(start+1, 1, 2))
 	r.endTicket(openTicket, protocol.Outcome{})
 	r.startTicket(false)
-	totals := r.summarize().Totals
+	totals := r.summarize().Models[1]
 	require.Equal(t, []uint64{1, 1, 2}, []uint64{
 		totals.Admitted[protocol.Assured], totals.Outcomes[protocol.CodeNone], totals.Shed[protocol.CodeGuardUnavailable],
 	})

@@ -25,6 +25,8 @@ const (
 // Summary is a copy of one replica's counts at one time.
 type Summary struct {
 	Totals
+	// Models has the counts of each model that had a request.
+	Models map[protocol.ModelID]*RequestCounts
 	// CountedWindow is the last one that all gateways have counted, or that a healthy gateway would have.
 	CountedWindow protocol.Window
 	// Contracts omits those without a request.
@@ -94,7 +96,7 @@ func (c *Counts) addOutcomes(other *Counts) {
 // Summarize returns the counts while window now is open. state is the ledger that Apply gets.
 func (c *Collector) Summarize(state *ledger.Ledger, current *catalog.Catalog, now protocol.Window) *Summary {
 	gateways := current.Gateways
-	summary := &Summary{Totals: c.Totals, CountedWindow: now - 1}
+	summary := &Summary{Totals: c.Totals, Models: c.CopyModelCounts(), CountedWindow: now - 1}
 	for _, gap := range c.listUncounted(gateways, now-CountingLag+1, now-1) {
 		summary.CountedWindow = min(summary.CountedWindow, gap.First-1)
 	}

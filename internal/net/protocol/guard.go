@@ -178,6 +178,8 @@ type Heartbeats struct {
 	Workers []Heartbeat
 	// StoreProblem is the error of the process's writes to its result store, or "". It has at most MaxProblemBytes.
 	StoreProblem string
+	// RequestsStop asks the leader to commit WorkerStopping for each worker once the floors no longer need it.
+	RequestsStop bool
 }
 
 // Code implements codec.Codable.
@@ -186,6 +188,7 @@ func (h *Heartbeats) Code(c *codec.Coder) {
 	codec.Duration(c, &h.SentAt)
 	codec.Slice(c, &h.Workers)
 	codec.String(c, &h.StoreProblem)
+	codec.Flags(c, &h.RequestsStop)
 }
 
 // Heartbeat is one worker's renewal. It carries a Registration from the start,
@@ -343,6 +346,9 @@ type ShardReport struct {
 	UnknownModels  []ModelID
 	// Epoch is that of the sender's catalog.
 	Epoch ClusterEpoch
+	// IsTraffic says that the report has only Traffic, which omits the models without any.
+	IsTraffic bool
+	Traffic   []Traffic
 }
 
 // Code implements codec.Codable.
@@ -355,6 +361,8 @@ func (r *ShardReport) Code(c *codec.Coder) {
 	codec.SliceFunc(c, &r.UnknownTenants, codec.Uint[TenantID])
 	codec.SliceFunc(c, &r.UnknownModels, codec.Uint[ModelID])
 	codec.Uint(c, &r.Epoch)
+	codec.Flags(c, &r.IsTraffic)
+	codec.Slice(c, &r.Traffic)
 }
 
 // Demand is the count of one model's slots that a shard could fill, by priority.

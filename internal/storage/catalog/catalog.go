@@ -85,6 +85,8 @@ type Change struct {
 	RemovedGateways []protocol.Incarnation
 	// GatewayRegistryStart replaces the catalog's if it is not 0.
 	GatewayRegistryStart protocol.Time
+	// Traffic replaces the catalog's entries of the same models.
+	Traffic []protocol.Traffic
 	// Survival replaces the catalog's unless it is SurvivalUnset.
 	Survival Survival
 	// Clocks replaces the catalog's if it has a period.
@@ -184,13 +186,14 @@ func (h *Change) Code(c *codec.Coder) {
 	if version >= formatVersion {
 		h.Clocks.Code(c)
 		codec.Uint(c, &h.Survival)
+		codec.Slice(c, &h.Traffic)
 		codec.Flags(c, &h.ReplacesFutureContracts)
 		codec.Slice(c, &h.FutureContracts)
 		codec.Slice(c, &h.ListedModels)
 	} else if c.IsDecoding() {
 		h.Clocks = Clocks{}
 		h.FutureContracts, h.ReplacesFutureContracts = nil, false
-		h.Survival = SurvivalUnset
+		h.Survival, h.Traffic = SurvivalUnset, nil
 		h.ListedModels = nil
 	}
 }
@@ -224,6 +227,7 @@ type Catalog struct {
 	UnmergedShards   []UnmergedShard
 	Clocks           Clocks
 	Survival         Survival
+	Traffic          []protocol.Traffic
 	ResultStores     []ResultStore
 	Gateways         Gateways
 	ListedModels     []ListedModel
@@ -272,6 +276,7 @@ func (c *Catalog) ApplyReusingWorkers(change *Change) *Catalog {
 	next.SubjectTokens = c.SubjectTokens.mergeTokens(change.SubjectTokens)
 	next.ChecksReservations = c.ChecksReservations || change.ChecksReservations
 	next.TenantIDsEpoch = cmp.Or(change.TenantIDsEpoch, c.TenantIDsEpoch)
+	next.Traffic = merge(c.Traffic, change.Traffic, getTrafficModel)
 	next.Survival = cmp.Or(change.Survival, c.Survival)
 	for _, settings := range change.Settings {
 		next.Settings = settings
@@ -371,6 +376,7 @@ func (c *Catalog) Snapshot() *Change {
 		UnmergedShards:     c.UnmergedShards,
 		Clocks:             c.Clocks,
 		Survival:           c.Survival,
+		Traffic:            c.Traffic,
 		ResultStores:       c.ResultStores,
 		ListedModels:       c.ListedModels,
 

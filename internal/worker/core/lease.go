@@ -98,3 +98,8 @@ func (h *Host) renewIncarnation(worker *Worker) {
 
 // RejectNewJobs ends a shutdown's last phase in which jobs start.
 func (h *Host) RejectNewJobs() { h.isClosed = true }
+
+// MayBeCapacity reports whether the guards may count the worker as capacity, by its last lease.
+func (w *Worker) MayBeCapacity() bool {
+	return w.registered && !w.Lease.IsDrained && w.Lease.Health == protocol.WorkerHealthy
+}
