@@ -100,6 +100,12 @@ func (l *Leader) advanceMove(change *catalog.Change, moving *catalog.Ownership) 
 	case source.State == catalog.OwnerSealing && canEnd && seal.PlansVersion == moving.PlansVersion:
 		source.State = catalog.OwnerSealed
 		source.LastWindow, source.LastEmbeddedWindow = seal.LastWindow, seal.LastEmbeddedWindow
+		isLimited := func(contract catalog.Contract) bool {
+			return contract.Tenant == moving.Tenant && contract.MaxConcurrency != 0
+		}
+		if slices.ContainsFunc(l.catalog.ListContracts(), isLimited) { // The source's open tickets count until they end.
+			source.LastWindow = seal.LastWindow.Start().Add(l.catalog.Settings.RequestTimeout).Window() + 1
+		}
 		// The target's ledger answers for its own earlier period.
 		active := *target
 		next.Owners = slices.DeleteFunc(next.Owners, func(owner catalog.Owner) bool {

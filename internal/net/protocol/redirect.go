@@ -10,6 +10,8 @@ type Redirect struct {
 	Sequence uint32
 	// Offered and Assured are those owners' final counts for the attempt's contract and window.
 	Offered, Assured uint32
+	// Handover is their encoded ledgerstate.Handover, for a contract with a max_concurrency.
+	Handover string
 	// Window is the window of those counts, or 0. It is not logged.
 	Window Window
 }
@@ -25,7 +27,12 @@ func (r *Redirect) Code(c *codec.Coder) {
 
 // CodeLogged codes the fields that a decision's record has.
 func (r *Redirect) CodeLogged(c *codec.Coder) {
-	codec.Uint(c, &r.Sequence)
+	hasHandover := r.Handover != ""
+	if codec.FlaggedUint(c, &r.Sequence, &hasHandover); hasHandover {
+		codec.String(c, &r.Handover)
+	} else if c.IsDecoding() {
+		r.Handover = ""
+	}
 	codec.Uint(c, &r.Offered)
 	codec.Uint(c, &r.Assured)
 }

@@ -194,7 +194,12 @@ type RequestSize struct {
 	MaxTokens uint32
 	// Sequences is n or best_of, times the count of prompts. It is 0 for the usual single sequence: use GetSequences.
 	Sequences uint32
+	// IsFlex says that the request gives up its contract's floor.
+	IsFlex bool
 }
+
+// flexBit is the encoding of IsFlex. No body is that large.
+const flexBit = 1 << 31
 
 // GetSequences returns the count of sequences that the request generates, at least 1. Embeddings count 1.
 func (s RequestSize) GetSequences() uint32 { return max(s.Sequences, 1) }
@@ -211,13 +216,17 @@ func (s RequestSize) GetPrefillTokens() uint32 { return s.PromptTokens + s.Multi
 // So they take no byte in a usual request, and the formats that predate them decode unchanged.
 func (s *RequestSize) Code(c *codec.Coder) {
 	body := uint64(s.MultibyteTokens)<<32 | uint64(s.BodyBytes)
+	if s.IsFlex {
+		body |= flexBit
+	}
 	codec.Uint(c, &body)
 	prompt := uint64(s.EarlierReasoningTokens)<<32 | uint64(s.PromptTokens)
 	codec.Uint(c, &prompt)
 	output := uint64(s.Sequences)<<32 | uint64(s.MaxTokens)
 	codec.Uint(c, &output)
 	if c.IsDecoding() {
-		s.MultibyteTokens, s.BodyBytes = uint32(body>>32), uint32(body)
+		s.MultibyteTokens, s.BodyBytes = uint32(body>>32), uint32(body&^flexBit)
+		s.IsFlex = body&flexBit != 0
 		s.EarlierReasoningTokens, s.PromptTokens = uint32(prompt>>32), uint32(prompt)
 		s.Sequences, s.MaxTokens = uint32(output>>32), uint32(output)
 	}
@@ -541,7 +550,8 @@ type Update struct {
 	// Stream is set when the ticket's request asked for a stream.
 	Stream bool
 	// FloorRemaining is the unused part of the contract's floor in Window, in the answer to an Attempt.
-	FloorRemaining uint32
+	// It is in requests or weighted tokens, and negative for a debt.
+	FloorRemaining int64
 
 	// ShedFor, with StateRefused and CodeOverloaded, lets the gateway shed the
 	// tenant's requests for this model by itself for that long, if they cannot be
@@ -589,7 +599,7 @@ func (u *Update) Code(c *codec.Coder) {
 		codec.Uint(c, &u.NextShard)
 		u.Redirect.Code(c)
 	}
-	codec.Uint(c, &u.FloorRemaining)
+	codec.Int(c, &u.FloorRemaining)
 	switch u.State {
 	case StateRefused:
 		codec.Uint(c, &u.Outcome.Cause)

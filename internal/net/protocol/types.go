@@ -190,6 +190,8 @@ type Outcome struct {
 	BackendStatus    uint16
 	PromptTokens     uint32
 	CompletionTokens uint32
+	// CachedTokens is the part of PromptTokens that the model server found in its prefix cache.
+	CachedTokens uint32
 	// Durations on the worker: in its queue, from start to first token (streams only), from start to end.
 	WorkerQueue, FirstToken, Execution time.Duration
 	// FirstContentTime is when the reporting gateway passed a stream's first token to its client, or 0.
@@ -207,7 +209,12 @@ func (o *Outcome) Code(c *codec.Coder) {
 	hasFirstContent, hasSkippedTime := o.FirstContentTime != 0, o.SkippedTime != 0
 	codec.Flags(c, &o.NeverStarted, &o.Billed, &o.Estimated, &hasFirstContent, &o.IsKeyless, &hasSkippedTime)
 	codec.Uint(c, &o.BackendStatus)
-	codec.Uint(c, &o.PromptTokens)
+	hasCachedTokens := o.CachedTokens != 0
+	if codec.FlaggedUint(c, &o.PromptTokens, &hasCachedTokens); hasCachedTokens {
+		codec.Uint(c, &o.CachedTokens)
+	} else if c.IsDecoding() {
+		o.CachedTokens = 0
+	}
 	codec.Uint(c, &o.CompletionTokens)
 	codec.Duration(c, &o.WorkerQueue)
 	codec.Duration(c, &o.FirstToken)
@@ -231,6 +238,8 @@ type Usage struct {
 	EstimatedRequests uint64
 	// CreditedRequests counts the bills that Reverse has removed from the other fields.
 	CreditedRequests uint64
+	// CachedTokens is a part of PromptTokens.
+	CachedTokens uint64
 }
 
 // Merge adds another shard's sum.
@@ -238,6 +247,7 @@ func (u *Usage) Merge(other Usage) {
 	u.Requests += other.Requests
 	u.PromptTokens += other.PromptTokens
 	u.CompletionTokens += other.CompletionTokens
+	u.CachedTokens += other.CachedTokens
 	u.EstimatedRequests += other.EstimatedRequests
 	u.CreditedRequests += other.CreditedRequests
 }
@@ -250,6 +260,7 @@ func (u *Usage) Add(outcome *Outcome) {
 	u.Requests++
 	u.PromptTokens += uint64(outcome.PromptTokens)
 	u.CompletionTokens += uint64(outcome.CompletionTokens)
+	u.CachedTokens += uint64(outcome.CachedTokens)
 	if outcome.Estimated {
 		u.EstimatedRequests++
 	}
@@ -261,6 +272,7 @@ func (u *Usage) Reverse(outcome *Outcome) {
 	u.Requests--
 	u.PromptTokens -= uint64(outcome.PromptTokens)
 	u.CompletionTokens -= uint64(outcome.CompletionTokens)
+	u.CachedTokens -= uint64(outcome.CachedTokens)
 	if outcome.Estimated {
 		u.EstimatedRequests--
 	}
@@ -271,9 +283,10 @@ func (u *Usage) Code(c *codec.Coder) {
 	u.CodeTotals(c)
 	codec.Uint(c, &u.EstimatedRequests)
 	codec.Uint(c, &u.CreditedRequests)
+	codec.Uint(c, &u.CachedTokens)
 }
 
-// CodeTotals codes all fields but EstimatedRequests and CreditedRequests.
+// CodeTotals codes the fields of the first snapshot format.
 func (u *Usage) CodeTotals(c *codec.Coder) {
 	codec.Uint(c, &u.Requests)
 	codec.Uint(c, &u.PromptTokens)

@@ -36,7 +36,7 @@ type Owner struct {
 	Shard    protocol.ShardID
 	State    OwnerState
 	// From OwnerSealed on, LastWindow bounds the windows of the owner's decisions, and LastEmbeddedWindow
-	// the creation times in its request IDs.
+	// the creation times in its request IDs. With a MaxConcurrency, LastWindow also bounds those of its outcomes.
 	LastWindow, LastEmbeddedWindow protocol.Window
 }
 
@@ -131,6 +131,13 @@ func (o Ownerships) IsFormerOwner(tenant protocol.TenantID, shard protocol.Shard
 	owners := o.GetOwners(tenant)
 	return owners != nil &&
 		!slices.ContainsFunc(owners, func(owner Owner) bool { return owner.Shard == shard && owner.State == OwnerActive })
+}
+
+// IsHandingOver reports whether the shard is a former owner of the tenant that every request of window must pass.
+func (o Ownerships) IsHandingOver(tenant protocol.TenantID, shard protocol.ShardID, window protocol.Window) bool {
+	return o.IsFormerOwner(tenant, shard) && slices.ContainsFunc(o.GetOwners(tenant), func(owner Owner) bool {
+		return owner.Shard == shard && owner.IsRequiredFor(window, NoWindow)
+	})
 }
 
 // ListShards returns the distinct shards of owners, in ascending order.

@@ -62,9 +62,9 @@ func GetDefaultBurst(floorRPS uint32) uint32 {
 	return uint32(math.Ceil(min(max(floor/10, 3*math.Sqrt(floor)), floor)))
 }
 
-// Covers reports whether a request is within the contract's size limits.
+// Covers reports whether a request is within the contract's size limits, and has not given up the floor.
 func (t *Contract) Covers(size protocol.RequestSize) bool {
-	return size.BodyBytes <= t.MaxRequestBytes &&
+	return size.BodyBytes <= t.MaxRequestBytes && !size.IsFlex &&
 		(t.MaxRequestTokens == 0 || uint64(size.GetMinPromptTokens())+uint64(size.MaxTokens) <= uint64(t.MaxRequestTokens))
 }
 

@@ -111,6 +111,27 @@ func (t *Contract) SetReservedRate(rate uint32) {
 	}
 }
 
+// GetCostLimits returns the floor, the reservation and the highest balance in the ledger's units of cost.
+func (t *Contract) GetCostLimits() (floor, reserved, burst int64) {
+	if !t.IsTokenFloor() {
+		return int64(t.FloorRPS), int64(t.ReservedRPS), int64(t.FloorRPS)
+	}
+	const scale = TokenWeightScale
+	return int64(t.FloorTokens) * scale, int64(t.ReservedTokens) * scale, int64(t.BurstTokens) * scale
+}
+
+// GetReservedBurst returns the part of a token floor's burst that its reservation backs, in units of cost.
+func (t *Contract) GetReservedBurst() int64 {
+	return int64(uint64(t.BurstTokens)*uint64(t.ReservedTokens)/uint64(t.FloorTokens)) * TokenWeightScale
+}
+
+// GetCost returns the weighted tokens of outcome, times TokenWeightScale.
+func (w *TokenWeights) GetCost(outcome *protocol.Outcome) int64 {
+	cached := min(outcome.CachedTokens, outcome.PromptTokens)
+	return int64(outcome.PromptTokens-cached)*int64(w.Input) + int64(cached)*int64(w.CachedInput) +
+		int64(outcome.CompletionTokens)*int64(w.Output)
+}
+
 // GetCapacity returns the capacity that the worker declares.
 func (w *Worker) GetCapacity() Rates { return Rates{uint64(w.CapacityRPS), uint64(w.CapacityTokens)} }
 

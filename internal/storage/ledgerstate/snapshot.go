@@ -13,7 +13,7 @@ import (
 // Version 1 has no retained generations, no Usage.EstimatedRequests and nothing about moves of tenants.
 // Version 3 adds the skipped decision IDs, Ticket.IsCancelRequested and RequestSize.EarlierReasoningTokens.
 // Version 4 adds RequestSize.MultibyteTokens and a flag in each Gateway, which version 5 drops.
-// Version 5 adds Usage.CreditedRequests and the unsettled tickets.
+// Version 5 adds Usage.CreditedRequests, Usage.CachedTokens, token floors and the unsettled tickets.
 // A snapshot is always encoded in snapshotVersion.
 const (
 	firstSnapshotVersion     = 1
@@ -197,7 +197,10 @@ func codeTicket(c *codec.Coder, ticket *Ticket) {
 	codec.Uint(c, &ticket.Handle)
 	codec.Uint(c, &ticket.Assignment)
 	codec.Uint(c, &ticket.Worker)
-	codec.Uint(c, &ticket.Account)
+	hasEstimate := ticket.Estimate != 0
+	if codec.FlaggedUint(c, &ticket.Account, &hasEstimate); hasEstimate {
+		codec.Int(c, &ticket.Estimate)
+	}
 	ticket.Size.Code(c)
 	codec.Uint(c, &ticket.Class)
 	codec.Uint(c, &ticket.Priority)
@@ -223,10 +226,14 @@ func codeAccount(c *codec.Coder, account *Account, version uint8) {
 		}
 		if version > finalFlagSnapshotVersion {
 			codec.Uint(c, &usage.CreditedRequests)
+			codec.Uint(c, &usage.CachedTokens)
 		}
 	}
 	if version > firstSnapshotVersion {
 		codec.Int(c, &account.LastEmbeddedWindow)
+	}
+	if version > finalFlagSnapshotVersion {
+		account.Balance.Code(c)
 	}
 }
 

@@ -24,6 +24,7 @@ type Ticket struct {
 	// Gateway and Handle name the attempt that created the ticket.
 	Gateway    protocol.Incarnation
 	Handle     uint64
+	Estimate   int64                 // what its admission charged to a token floor, or 0
 	Assignment protocol.AssignmentID // 0 while no worker may start it
 	Worker     protocol.WorkerID
 	Account    uint32 // index in Accounts
@@ -52,12 +53,15 @@ type Account struct {
 	Model  protocol.ModelID
 	// unsettledCount counts its elements of State.unsettled.
 	unsettledCount uint32
+	// OpenAssuredCount counts its open tickets of that class.
+	OpenAssuredCount uint32
 	// contracts has the contract, or nil, in each of the ledger's plans.
 	contracts []*catalog.Contract
 	Usage     [2]protocol.Usage // by class
 	Windows   [WindowCount]WindowCounts
 	// LastEmbeddedWindow is the latest creation time in a request ID that was admitted before that time.
 	LastEmbeddedWindow protocol.Window
+	Balance            Balance
 }
 
 // Decided is a decision that its gateway may not have received.
@@ -329,6 +333,9 @@ func (s *State) GetNextTicketIndex() int32 {
 // InsertTicket adds an open ticket at GetNextTicketIndex.
 func (s *State) InsertTicket(ticket *Ticket) {
 	index := s.GetNextTicketIndex()
+	if ticket.Class == protocol.Assured {
+		s.accounts[ticket.Account].OpenAssuredCount++
+	}
 	if int(index) < len(s.tickets) {
 		s.tickets[index], s.freeIndexes = *ticket, s.freeIndexes[:len(s.freeIndexes)-1]
 	} else {
@@ -347,6 +354,9 @@ func (s *State) RemoveTicket(index int32) {
 	ticket := &s.tickets[index]
 	s.ticketsByID.remove(uint64(ticket.ID), index)
 	s.ticketsByKey.remove(requestid.HashKey(&ticket.Key), index)
+	if ticket.Class == protocol.Assured {
+		s.accounts[ticket.Account].OpenAssuredCount--
+	}
 	ticket.ID = 0
 	s.freeIndexes = append(s.freeIndexes, index)
 }

@@ -19,6 +19,7 @@ type Unsettled struct {
 	// FirstUnavailableAt is the time of the first record.DeliveryUnavailable, or 0.
 	FirstUnavailableAt protocol.Time
 	Account            uint32 // index in Accounts
+	CachedTokens       uint32
 	// IsUnavailable says that no record.DeliveryRequested has followed the last record.DeliveryUnavailable.
 	IsUnavailable bool
 }
@@ -26,7 +27,8 @@ type Unsettled struct {
 // NewCredit returns the record that reverses the ticket's bill.
 func (u *Unsettled) NewCredit(cause protocol.Code) record.Credit {
 	return record.Credit{Ticket: u.Ticket, Key: u.Key, Model: u.Model, Class: u.Class, Cause: cause,
-		PromptTokens: u.PromptTokens, CompletionTokens: u.CompletionTokens, Estimated: u.Estimated}
+		PromptTokens: u.PromptTokens, CompletionTokens: u.CompletionTokens, Estimated: u.Estimated,
+		CachedTokens: u.CachedTokens}
 }
 
 // Code implements codec.Codable.
@@ -36,6 +38,7 @@ func (u *Unsettled) Code(c *codec.Coder) {
 	codec.Int(c, &u.CompletedAt)
 	codec.Int(c, &u.FirstUnavailableAt)
 	codec.Uint(c, &u.Account)
+	codec.Uint(c, &u.CachedTokens)
 	codec.Flags(c, &u.IsUnavailable)
 }
 

@@ -13,9 +13,9 @@ type Credit struct {
 	Model  protocol.ModelID
 	Class  protocol.Class
 	// Cause is CodeGatewayLost, CodeWorkerLost, or CodeCancelled if the client left before any output was written.
-	Cause                          protocol.Code
-	PromptTokens, CompletionTokens uint32
-	Estimated                      bool
+	Cause                                        protocol.Code
+	PromptTokens, CompletionTokens, CachedTokens uint32
+	Estimated                                    bool
 }
 
 func (*Credit) getKind() kind { return kindCredit }
@@ -27,6 +27,7 @@ func (r *Credit) code(c *codec.Coder, base *deltaBase) {
 	codec.Uint(c, &r.Cause)
 	codec.Uint(c, &r.PromptTokens)
 	codec.Uint(c, &r.CompletionTokens)
+	codec.Uint(c, &r.CachedTokens)
 	codec.Flags(c, &r.Estimated)
 }
 
@@ -34,5 +35,6 @@ func (r *Credit) code(c *codec.Coder, base *deltaBase) {
 func (r *Credit) GetBill() protocol.Outcome {
 	return protocol.Outcome{
 		Billed: true, Estimated: r.Estimated, PromptTokens: r.PromptTokens, CompletionTokens: r.CompletionTokens,
+		CachedTokens: r.CachedTokens,
 	}
 }

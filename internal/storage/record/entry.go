@@ -15,6 +15,7 @@ import (
 // and have no Cancel record. Versions 1 to 4 never set RequestSize.MultibyteTokens.
 // Versions 1 to 5 have no Plans.ModelIDs, and no model ID of over 16 bits.
 // Versions 1 to 6 have no Credit or Delivery record and no Outcome.IsKeyless, and bill no failure but a cancellation.
+// They have no token floor, RequestSize.IsFlex or Outcome.CachedTokens.
 const (
 	firstFormatVersion  = 1
 	lastOldRulesVersion = 2

@@ -39,6 +39,8 @@ const (
 	includesOwnerships omissions = 1
 	// includesModelIDs says that a Plans record has ModelIDs.
 	includesModelIDs omissions = 2
+	// includesTokens says that a Plans record has CapacityTokens.
+	includesTokens omissions = 4
 )
 
 func selectIf(condition bool, selected omissions) omissions {
@@ -72,12 +74,14 @@ func (b *deltaBase) findOmissions(next Record) omissions {
 	case *Assign:
 		return selectIf(next.Ticket == b.decision && next.Assignment == b.assignment+1, omitNumbers)
 	case *Plans:
-		return selectIf(len(next.Ownerships) > 0, includesOwnerships) | selectIf(len(next.ModelIDs) > 0, includesModelIDs)
+		return selectIf(len(next.Ownerships) > 0, includesOwnerships) | selectIf(len(next.ModelIDs) > 0, includesModelIDs) |
+			selectIf(len(next.CapacityTokens) > 0, includesTokens)
 	case *Outcome:
 		outcome := &next.Outcome
 		return selectIf(
 			outcome.Cause == protocol.CodeNone && outcome.Billed && !outcome.NeverStarted && outcome.BackendStatus == 0 &&
-				outcome.FirstToken == 0 && outcome.FirstContentTime == 0 && outcome.SkippedTime == 0 && !outcome.Estimated,
+				outcome.FirstToken == 0 && outcome.FirstContentTime == 0 && outcome.SkippedTime == 0 && !outcome.Estimated &&
+				outcome.CachedTokens == 0,
 			omitStatus,
 		) | selectIf(next.IsKeyless, impliesKeyless)
 	}

@@ -213,6 +213,8 @@ type Plans struct {
 	Plans   catalog.Plans
 	// CapacityRPS is the live capacity that backs the reservations, by model ID from 1.
 	CapacityRPS []uint64
+	// CapacityTokens is that in tokens. It omits the models after the last that has any.
+	CapacityTokens []uint64
 	// ModelIDs, if they have a gap, are the ascending IDs of the elements of CapacityRPS.
 	ModelIDs []protocol.ModelID
 	// Ownerships are those of all moved tenants, on any shard. With them, Shard is the shard of this log.
@@ -240,20 +242,27 @@ func NewPlans(current *catalog.Catalog, shard protocol.ShardID) *Plans {
 			result.ModelIDs = append(result.ModelIDs, model.ID)
 		}
 		result.CapacityRPS = append(result.CapacityRPS, model.LiveCapacityRPS)
+		if model.LiveCapacityTokens != 0 {
+			gap := make([]uint64, len(result.CapacityRPS)-len(result.CapacityTokens)-1)
+			result.CapacityTokens = append(append(result.CapacityTokens, gap...), model.LiveCapacityTokens)
+		}
 	}
 	return result
 }
 
-// GetCapacityRPS returns a model's live capacity, which is 0 if it is unknown.
-func (r *Plans) GetCapacityRPS(model protocol.ModelID) uint64 {
+// GetCapacity returns a model's live capacity, which is 0 if it is unknown.
+func (r *Plans) GetCapacity(model protocol.ModelID) (capacity catalog.Rates) {
 	index, isFound := int(model)-1, model != 0
 	if len(r.ModelIDs) > 0 {
 		index, isFound = slices.BinarySearch(r.ModelIDs, model)
 	}
-	if !isFound || index >= len(r.CapacityRPS) {
-		return 0
+	if isFound && index < len(r.CapacityRPS) {
+		capacity.Requests = r.CapacityRPS[index]
 	}
-	return r.CapacityRPS[index]
+	if isFound && index < len(r.CapacityTokens) {
+		capacity.Tokens = r.CapacityTokens[index]
+	}
+	return capacity
 }
 
 func (*Plans) getKind() kind { return kindPlans }
@@ -265,6 +274,9 @@ func (r *Plans) code(c *codec.Coder, base *deltaBase) {
 	codec.Slice(c, (*[]catalog.Plan)(&r.Plans))
 	if !base.hasOldRules {
 		codec.SliceFunc(c, &r.CapacityRPS, codec.Uint[uint64])
+	}
+	if base.omitted&includesTokens != 0 {
+		codec.SliceFunc(c, &r.CapacityTokens, codec.Uint[uint64])
 	}
 	if base.omitted&includesModelIDs != 0 {
 		codec.SliceFunc(c, &r.ModelIDs, codec.Uint[protocol.ModelID])

@@ -61,10 +61,14 @@ func (a *Admitter) Decide(attempt *protocol.Attempt, prior Prior) Result {
 	result := Result{FloorStatus: a.ledger.GetFloorStatus(attempt)}
 	switch result.FloorStatus.Entitlement {
 	case ledger.Reserved:
-		result.Class, result.Conforming = protocol.Assured, a.takeToken(&result.FloorStatus, attempt.Arrival)
+		result.Class = protocol.Assured // A token floor's burst is part of its balance.
+		result.Conforming = result.FloorStatus.Contract.IsTokenFloor() || a.takeToken(&result.FloorStatus, attempt.Arrival)
 	case ledger.Shortfall:
 		result.Cause = protocol.CodeCapacityShortfall
-	case ledger.NoFloor, ledger.AboveFloor:
+	case ledger.NoFloor, ledger.AboveFloor, ledger.AboveConcurrency:
+		if result.FloorStatus.IsRejected() {
+			result.Cause = protocol.CodeOverloaded
+		}
 	}
 	return result
 }

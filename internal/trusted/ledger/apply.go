@@ -101,7 +101,7 @@ func (l *Ledger) applyNewRequest(decision *record.Decision) error {
 		return ErrNotOwner
 	}
 	status := l.GetFloorStatus(attempt)
-	if err := checkEntitlement(status.Entitlement, decision.Cause, decision.Class); err != nil {
+	if err := checkEntitlement(&status, decision.Cause, decision.Class); err != nil {
 		return err
 	}
 	if decision.Cause == protocol.CodeNone {
@@ -114,13 +114,18 @@ func (l *Ledger) applyNewRequest(decision *record.Decision) error {
 		}
 		embedded = l.getStoredWindow(attempt, embedded)
 		l.recordEmbeddedWindow(status.Account, embedded)
+		var estimate int64
+		if status.Entitlement == Reserved && status.Contract.IsTokenFloor() {
+			estimate = status.Cost
+		}
 		l.InsertTicket(&Ticket{
 			ID: decision.ID, Key: key, BodyHash: attempt.BodyHash, Arrival: attempt.Arrival, EmbeddedWindow: embedded,
 			Gateway: l.gateway.Incarnation, Handle: attempt.Handle, Account: status.Account, Size: attempt.Size,
 			Class: decision.Class, Conforming: decision.Conforming, Stream: attempt.Stream, Adapter: attempt.Adapter,
+			Estimate: estimate,
 		})
 	}
-	l.countRequest(&status)
+	l.countRequest(&status, attempt)
 	return nil
 }
 
@@ -173,6 +178,9 @@ func (l *Ledger) applyOutcome(next *record.Outcome) error {
 	billed := l.EnsureBilledAccount(ticket)
 	account := &l.GetAccounts()[billed]
 	account.Usage[ticket.Class].Add(outcome)
+	if ticket.Estimate != 0 && outcome.Billed {
+		l.settleTicket(ticket, outcome)
+	}
 	closed := requestid.Entry{
 		Key:              ticket.Key,
 		Ticket:           ticket.ID,
@@ -193,7 +201,7 @@ func (l *Ledger) applyOutcome(next *record.Outcome) error {
 	}
 	l.GetClosedTickets().Put(&closed)
 	if completed && !l.predatesVersion7 {
-		l.addUnsettled(ticket, billed, &closed, next.IsKeyless)
+		l.addUnsettled(ticket, Unsettled{Entry: closed, Account: billed, CachedTokens: outcome.CachedTokens}, next.IsKeyless)
 	}
 	if outcome.FreesRequestID() && !l.omitsFreedTickets {
 		closed.Key = protocol.NewFreedTicketKey(ticket.Key.Tenant(), ticket.ID)

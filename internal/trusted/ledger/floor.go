@@ -12,10 +12,12 @@ type Entitlement uint8
 
 // The entitlements.
 const (
-	// NoFloor means that there is no contract, or the request exceeds its size limits.
+	// NoFloor means that there is no contract, or the request exceeds its size limits or gives up the floor.
 	NoFloor Entitlement = iota
 	// AboveFloor means that the window's floor is used up.
 	AboveFloor
+	// AboveConcurrency means that the contract has its max_concurrency of open assured tickets.
+	AboveConcurrency
 	// Reserved is an in-floor request that must be admitted as assured.
 	Reserved
 	// Shortfall is an in-floor request beyond the reservation; it must be refused.
@@ -25,33 +27,58 @@ const (
 // FloorStatus is the state of a new request's contract in its window.
 type FloorStatus struct {
 	Entitlement Entitlement
-	Account     uint32                   // unless Contract is nil
-	Contract    *catalog.Contract        // nil without one
-	Counts      ledgerstate.WindowCounts // before this request
+	Account     uint32            // unless Contract is nil
+	Contract    *catalog.Contract // nil without one
+	// Cost is the request's lower estimate, and Remaining the window's balance before it.
+	Cost, Remaining int64
 }
 
-// GetFloorStatus returns what a new request's contract owes it.
+// IsRejected reports whether the contract forbids serving the request as best-effort.
+func (s *FloorStatus) IsRejected() bool {
+	return (s.Entitlement == AboveFloor || s.Entitlement == AboveConcurrency) && s.Contract.RejectsOverflow
+}
+
+// GetFloorStatus returns what a new request's contract owes it. A request floor has costs of 1, and no carry.
 func (l *Ledger) GetFloorStatus(attempt *protocol.Attempt) (status FloorStatus) {
-	window := attempt.Arrival.Window()
 	account, found := l.FindAccount(attempt.Tenant, attempt.Model)
 	if !found {
 		return status
 	}
-	contract := l.GetContract(account, window)
-	status = FloorStatus{Account: account, Contract: contract, Counts: ledgerstate.WindowCounts{Window: window}}
-	if contract == nil || !contract.Covers(attempt.Size) {
+	contract := l.GetContract(account, attempt.Arrival.Window())
+	status = FloorStatus{Account: account, Contract: contract, Cost: 1}
+	if contract == nil {
 		return status
 	}
-	status.Counts = l.getWindowCounts(account, attempt)
+	var costs ledgerstate.WindowCosts
+	floor, reserved, burst := contract.GetCostLimits()
+	backed := reserved
+	if contract.IsTokenFloor() {
+		balance := l.getBalance(account, contract, &attempt.Redirect)
+		costs = *balance.GetWindow(attempt.Arrival.Window())
+		backed = min(costs.Carry+reserved, contract.GetReservedBurst())
+		status.Cost = max(int64(attempt.Size.GetMinPromptTokens())*int64(contract.Weights.CachedInput), 1)
+	} else {
+		counts := l.getWindowCounts(account, attempt)
+		costs.Offered, costs.Assured = int64(counts.Offered), int64(counts.Assured)
+	}
+	status.Remaining = min(costs.Carry+floor, burst) - costs.Offered
 	switch {
-	case status.Counts.Offered >= contract.FloorRPS:
+	case !contract.Covers(attempt.Size):
+	case status.Remaining <= 0:
 		status.Entitlement = AboveFloor
-	case status.Counts.Assured < contract.ReservedRPS:
+	case contract.MaxConcurrency != 0 && l.countOpenTickets(account, attempt) >= contract.MaxConcurrency:
+		status.Entitlement = AboveConcurrency
+	case costs.Assured < backed:
 		status.Entitlement = Reserved
 	default:
 		status.Entitlement = Shortfall
 	}
 	return status
+}
+
+// countOpenTickets counts an account's open assured tickets over all owners of its tenant.
+func (l *Ledger) countOpenTickets(account uint32, attempt *protocol.Attempt) uint32 {
+	return l.GetAccounts()[account].OpenAssuredCount + ledgerstate.DecodeHandover(&attempt.Redirect).OpenCount
 }
 
 // getWindowCounts returns the counts of an attempt's window over all owners of its tenant. An owner's counts
@@ -71,30 +98,40 @@ func (l *Ledger) AcceptsArrival(arrival protocol.Time) bool {
 }
 
 // checkEntitlement voids a decision that gives a request more or less than it is owed.
-func checkEntitlement(entitlement Entitlement, cause protocol.Code, class protocol.Class) error {
-	assured := cause == protocol.CodeNone && class == protocol.Assured
+func checkEntitlement(status *FloorStatus, cause protocol.Code, class protocol.Class) error {
+	entitlement, assured := status.Entitlement, cause == protocol.CodeNone && class == protocol.Assured
 	switch {
 	case entitlement == Reserved && !assured,
 		entitlement == Shortfall && !assured && cause != protocol.CodeCapacityShortfall:
 		return ErrFloorDenied
 	case entitlement != Reserved && assured:
 		return ErrReservationExceeded
-	case entitlement != Shortfall && cause != protocol.CodeNone && cause != protocol.CodeOverloaded:
+	case entitlement != Shortfall && cause != protocol.CodeNone && cause != protocol.CodeOverloaded,
+		status.IsRejected() && cause == protocol.CodeNone:
 		return ErrInvalidRecord
 	}
 	return nil
 }
 
-func (l *Ledger) countRequest(status *FloorStatus) {
+func (l *Ledger) countRequest(status *FloorStatus, attempt *protocol.Attempt) {
 	if status.Entitlement == NoFloor {
 		return
 	}
-	counts := status.Counts
-	counts.Offered++
+	var offered, assured int64
 	if status.Entitlement == Reserved {
-		counts.Assured++
+		offered, assured = status.Cost, status.Cost
+	} else if status.Entitlement == Shortfall || status.Entitlement == AboveFloor && !status.Contract.IsTokenFloor() {
+		offered = status.Cost
 	}
-	l.GetAccounts()[status.Account].Windows[uint64(counts.Window)%ledgerstate.WindowCount] = counts
+	account := &l.GetAccounts()[status.Account]
+	if status.Contract.IsTokenFloor() {
+		account.Balance = l.getBalance(status.Account, status.Contract, &attempt.Redirect)
+		l.chargeBalance(status.Account, &account.Balance, attempt.Arrival.Window(), offered, assured)
+		return
+	}
+	counts := l.getWindowCounts(status.Account, attempt)
+	counts.Offered, counts.Assured = counts.Offered+uint32(offered), counts.Assured+uint32(assured)
+	account.Windows[uint64(counts.Window)%ledgerstate.WindowCount] = counts
 }
 
 // CheckPlans returns why an entry at time now must not adopt plans: they reserve more than a floor or a model's
@@ -102,10 +139,10 @@ func (l *Ledger) countRequest(status *FloorStatus) {
 func CheckPlans(plans *record.Plans, now protocol.Time) error {
 	first := max(plans.Plans.FindIndex(now.Add(-protocol.MaxAttemptAge).Window()), 0)
 	for _, plan := range plans.Plans[first:] {
-		sums := map[protocol.ModelID]uint64{}
+		sums := catalog.ModelRates{}
 		for _, contract := range plan.Contracts {
-			sums[contract.Model] += uint64(contract.ReservedRPS)
-			if contract.ReservedRPS > contract.FloorRPS || sums[contract.Model] > plans.GetCapacityRPS(contract.Model) {
+			sum := sums.Add(contract.Model, contract.GetReservation())
+			if contract.GetReservation().Exceeds(contract.GetFloor()) || !sum.Fits(plans.GetCapacity(contract.Model)) {
 				return ErrCapacityExceeded
 			}
 		}
@@ -122,6 +159,7 @@ func (l *Ledger) applyPlans(plans *record.Plans) error {
 			return err
 		}
 	}
+	l.advanceBalances()
 	l.PlansVersion = plans.Version
 	l.SetPlans(plans.Plans)
 	l.Ownerships, l.Shard = plans.Ownerships, plans.Shard

@@ -26,6 +26,8 @@ type (
 	Ticket = ledgerstate.Ticket
 	// Unsettled is a completed ticket whose result no client is known to have.
 	Unsettled = ledgerstate.Unsettled
+	// Balance is the state of a token floor.
+	Balance = ledgerstate.Balance
 	// Gateway makes a gateway's resent attempts and counts take effect once.
 	Gateway = ledgerstate.Gateway
 	// Decided is a decision that its gateway may not have received.

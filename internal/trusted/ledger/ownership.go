@@ -3,6 +3,7 @@ package ledger
 import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
+	"github.com/floorguard/floorguard/internal/storage/ledgerstate"
 	"github.com/floorguard/floorguard/internal/storage/requestid"
 )
 
@@ -48,13 +49,22 @@ func (l *Ledger) NewRedirect(attempt *protocol.Attempt, next *catalog.Owner) pro
 	if account, found := l.FindAccount(attempt.Tenant, attempt.Model); found {
 		counts := l.getWindowCounts(account, attempt)
 		redirect.Offered, redirect.Assured = counts.Offered, counts.Assured
+		window := attempt.Arrival.Window()
+		if contract := l.GetContract(account, window); contract != nil && contract.MaxConcurrency != 0 &&
+			l.Ownerships.IsHandingOver(attempt.Tenant, l.Shard, window) {
+			handover := ledgerstate.Handover{OpenCount: l.countOpenTickets(account, attempt)}
+			if contract.IsTokenFloor() {
+				handover.Balance = l.getBalance(account, contract, &attempt.Redirect)
+			}
+			redirect.Handover = handover.Encode()
+		}
 	}
 	return redirect
 }
 
 // GetSeal returns upper bounds for the windows and the embedded creation times of the tenant's decisions so far.
 func (l *Ledger) GetSeal(ownership *catalog.Ownership) protocol.Seal {
-	seal := protocol.Seal{PlansVersion: ownership.PlansVersion, LastWindow: l.Time.Add(protocol.MaxAttemptLead).Window()}
+	seal := protocol.Seal{PlansVersion: ownership.PlansVersion, LastWindow: l.getLastWindow()}
 	seal.LastEmbeddedWindow = max(seal.LastWindow, l.OldRulesTime.Add(requestid.MaxLead).Window())
 	accounts := l.GetAccounts()
 	for index := range accounts {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/record"
-	"github.com/floorguard/floorguard/internal/storage/requestid"
 )
 
 // A completion is billed before its result is delivered. Its ticket is then unsettled until a Delivery or a Credit.
@@ -20,13 +19,13 @@ const (
 	minUnsettledTickets = 1 << 12
 )
 
-func (l *Ledger) addUnsettled(ticket *Ticket, account uint32, closed *requestid.Entry, isKeyless bool) {
-	unsettled := Unsettled{Entry: *closed, CompletedAt: l.Time, Account: account}
+func (l *Ledger) addUnsettled(ticket *Ticket, unsettled Unsettled, isKeyless bool) {
+	unsettled.CompletedAt = l.Time
 	if isKeyless && !ticket.Shared {
 		unsettled.Gateway = ticket.Gateway
 	}
 	limit := max(minUnsettledTickets, maxUnsettledTickets-l.GetUnsettledCount())
-	if isKeyless || l.GetAccountUnsettledCount(account) < limit {
+	if isKeyless || l.GetAccountUnsettledCount(unsettled.Account) < limit {
 		l.InsertUnsettled(&unsettled)
 	}
 }
