@@ -204,6 +204,8 @@ func (x *exchange) refineRefusal(failure *apiError) *apiError {
 		return errNoLiveWorker
 	} else if x.IsKeyUnchecked() {
 		return errOverloadedUnchecked
+	} else if x.Contract != nil && x.Contract.RejectsOverflow && x.Contract.Covers(x.Attempt.Size) {
+		return errOverflowRejected
 	}
 	return failure
 }

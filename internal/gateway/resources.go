@@ -5,7 +5,6 @@ import (
 
 	"github.com/tidwall/gjson"
 
-	"github.com/floorguard/floorguard/internal/gateway/allowance"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
@@ -21,23 +20,13 @@ type modelObject struct {
 	OwnedBy string `json:"owned_by"`
 }
 
-type contractObject struct {
-	Model               string `json:"model"`
-	FloorRPS            uint32 `json:"floor_rps"`
-	ReservedRPS         uint32 `json:"reserved_rps"`
-	DeadlineMS          int64  `json:"deadline_ms"`
-	Burst               uint32 `json:"burst"`
-	MaxRequestBytes     uint32 `json:"max_request_bytes"`
-	MaxRequestTokens    uint32 `json:"max_request_tokens,omitempty"`
-	FloorBytesPerSecond int64  `json:"floor_bytes_per_second"`
-}
-
 type usageTotals struct {
 	Requests          uint64 `json:"billed_requests"`
 	PromptTokens      uint64 `json:"prompt_tokens"`
 	CompletionTokens  uint64 `json:"completion_tokens"`
 	EstimatedRequests uint64 `json:"estimated_requests"`
 	CreditedRequests  uint64 `json:"credited_requests"`
+	CachedTokens      uint64 `json:"cached_tokens"`
 }
 
 type usageRow struct {
@@ -105,21 +94,6 @@ func (x *exchange) serveModel(name string) *apiError {
 		return x.refuseUnknownName(newModelNotFound(name))
 	}
 	return x.serveFromCatalog(newModelObject(name))
-}
-
-func (x *exchange) serveContracts() *apiError {
-	state, list := x.view.catalog, listObject[contractObject]{"list", []contractObject{}}
-	for _, contract := range state.Plans.FindPlan(x.gateway.getClusterTime().Window()).Contracts {
-		if contract.Tenant == x.Attempt.Tenant {
-			byteRate, _ := allowance.GetByteRate(&contract)
-			list.Data = append(
-				list.Data,
-				contractObject{state.GetModelName(contract.Model), contract.FloorRPS, contract.ReservedRPS,
-					contract.Deadline.Milliseconds(), contract.Burst, contract.MaxRequestBytes, contract.MaxRequestTokens, byteRate},
-			)
-		}
-	}
-	return x.serveFromCatalog(list)
 }
 
 func (x *exchange) renderUsage() []byte {

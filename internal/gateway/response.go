@@ -91,12 +91,8 @@ func (x *exchange) startHeaders(headers *headerBlock, contentType string) {
 	if status.Replayed && x.hasTicket() {
 		headers.add("Idempotent-Replayed", "true")
 	}
-	if x.FloorRPS != 0 {
-		headers.addInteger("x-ratelimit-limit-requests", int64(x.FloorRPS), "")
-		if !status.Replayed { // A former shard of the tenant may answer a replay, without the window's counts.
-			headers.addInteger("x-ratelimit-remaining-requests", int64(status.FloorRemaining), "")
-		}
-		headers.addInteger("x-ratelimit-reset-requests", x.getTimeToNextWindow().Milliseconds(), "ms")
+	if x.Contract != nil {
+		x.addFloorHeaders(headers)
 	}
 	if x.DecidedAt == 0 {
 		return
@@ -141,10 +137,7 @@ func (x *exchange) shouldRetry(failure *apiError) bool {
 func (x *exchange) chooseRetryDelay(failure *apiError) time.Duration {
 	delay := minRetryDelay
 	if failure.status == http.StatusTooManyRequests {
-		delay = max(x.Status.ShedFor, minRetryDelay<<x.retryCount)
-		if x.FloorRPS != 0 {
-			delay = max(delay, x.getTimeToNextWindow())
-		}
+		delay = max(x.Status.ShedFor, minRetryDelay<<x.retryCount, x.getTimeToFloor())
 	}
 	return max(delay, x.RetryAfter) + rand.N(delay*4/5)
 }

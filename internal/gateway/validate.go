@@ -46,6 +46,7 @@ const (
 	fieldInput
 	fieldStreamOptions
 	fieldPriority
+	fieldServiceTier
 )
 
 var (
@@ -61,6 +62,7 @@ var (
 		"input",
 		"stream_options",
 		"priority",
+		"service_tier",
 	}
 	requiredField = [...]int{
 		protocol.EndpointChatCompletions: fieldMessages,
@@ -134,6 +136,9 @@ func summarizeBody(body []byte, endpoint protocol.Endpoint) (summary bodySummary
 	}
 	summary.size, failure = fields.measureSize(endpoint)
 	summary.size.BodyBytes = uint32(len(body))
+	if tier := fields.values[fieldServiceTier]; tier != "" {
+		summary.size.IsFlex = gjson.Parse(tier).Str == "flex"
+	}
 	if endpoint == protocol.EndpointEmbeddings && failure == nil {
 		summary.maxInputTokens = countMaxInputTokens(prompt)
 		summary.isBatch = countPrompts(prompt) > 1

@@ -66,8 +66,8 @@ type Contract struct {
 
 // The values of Contract.Overflow.
 const (
-	OverflowSpill  = "spill"
-	OverflowReject = "reject"
+	OverflowSpill  = catalog.OverflowSpill
+	OverflowReject = catalog.OverflowReject
 )
 
 // CheckTerms returns the key of an invalid overflow, starts_at or ends_at, and the reason.

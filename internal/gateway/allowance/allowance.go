@@ -28,7 +28,7 @@ const (
 
 // Allowance is one tenant's part of a gateway.
 type Allowance struct {
-	// FloorRPS is the sum of the tenant's floors, and MaxRequestBytes the largest size limit of its contracts.
+	// FloorRPS is the sum of getRequestRate, and MaxRequestBytes the largest size limit of its contracts.
 	FloorRPS, MaxRequestBytes int64
 	// Connections is the count of requests that the floors keep open at a steady rate.
 	Connections int64
@@ -68,13 +68,18 @@ func sumContracts(contracts []catalog.Contract) map[protocol.TenantID]Allowance 
 	allowances := map[protocol.TenantID]Allowance{}
 	for _, contract := range contracts {
 		sum := allowances[contract.Tenant]
-		sum.FloorRPS += int64(contract.FloorRPS)
+		sum.FloorRPS += getRequestRate(&contract)
 		sum.MaxRequestBytes = max(sum.MaxRequestBytes, int64(contract.MaxRequestBytes))
-		sum.Connections += 1 + int64(float64(contract.FloorRPS)*contract.Deadline.Seconds())
+		sum.Connections += max(1+int64(float64(contract.FloorRPS)*contract.Deadline.Seconds()), int64(contract.MaxConcurrency))
 		sum.DemandBytes += int64(min(computeDemand(&contract), maxDemandBytes))
 		allowances[contract.Tenant] = sum
 	}
 	return allowances
+}
+
+// getRequestRate returns floor_rps or, for a token floor, max_concurrency: no more of its in-floor requests are open.
+func getRequestRate(contract *catalog.Contract) int64 {
+	return int64(cmp.Or(contract.FloorRPS, contract.MaxConcurrency))
 }
 
 // countOpenWindows returns how many windows' requests can be open at once: a floor may arrive at either end of one.
@@ -84,14 +89,14 @@ func countOpenWindows(contract *catalog.Contract) int64 {
 
 // getSmallByteRate returns the most that a window has of the bodies that a gateway keeps until their requests end.
 func getSmallByteRate(contract *catalog.Contract) int64 {
-	return int64(contract.FloorRPS) * protocol.LargeBodyBytes
+	return getRequestRate(contract) * protocol.LargeBodyBytes
 }
 
 // GetByteRate returns the contract's floor_bytes_per_second, and whether that is below floor_rps × max_request_bytes.
 // That product is the default. With the default max_request_bytes, where a floor of thousands would exceed any
 // machine, the default is at most the rate at which the bodies fill defaultBodyBytes.
 func GetByteRate(contract *catalog.Contract) (bytesPerSecond int64, isLimiting bool) {
-	fullRate := int64(contract.FloorRPS) * int64(contract.MaxRequestBytes)
+	fullRate := getRequestRate(contract) * int64(contract.MaxRequestBytes)
 	rate := fullRate
 	if contract.FloorBytesPerSecond != 0 {
 		rate = int64(contract.FloorBytesPerSecond)
@@ -112,6 +117,6 @@ func computeDefaultByteRate(contract *catalog.Contract) int64 {
 func computeDemand(contract *catalog.Contract) (byteCount float64) {
 	rate, _ := GetByteRate(contract)
 	smallRate := min(rate, getSmallByteRate(contract))
-	openRate := smallRate + int64(contract.FloorRPS)*RequestOverheadBytes
+	openRate := smallRate + getRequestRate(contract)*RequestOverheadBytes
 	return float64(countOpenWindows(contract))*float64(openRate) + unstartedFloorCount*float64(rate-smallRate)
 }

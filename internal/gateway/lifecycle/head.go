@@ -61,7 +61,7 @@ func (m *Machine) CountShedHead(request *Request, head Head) {
 		MayBeDuplicate: !attempt.GeneratedID,
 	}
 	if contract := m.catalog.Plans.FindPlan(shed.Window).FindContract(shed.Tenant, shed.Model); contract != nil {
-		request.FloorRPS = contract.FloorRPS
+		request.Contract = contract
 		shed.IsOversized = head.BodyBytes > int(contract.MaxRequestBytes)
 	}
 	request.countingSession.counter.add(shed)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 // Kind is what a client asks for.
@@ -80,8 +81,8 @@ type Request struct {
 	Shard     protocol.ShardID
 	// Status is the latest committed state. Its Decision is 0 until there is one.
 	Status protocol.Update
-	// FloorRPS is the floor of the request's contract, or 0.
-	FloorRPS uint32
+	// Contract is that of the request's tenant and model in its window, or nil.
+	Contract *catalog.Contract
 	// contractDeadline is that contract's deadline, or 0.
 	contractDeadline time.Duration
 	// HasOutput says that the worker returned all output: Response, or what was passed to Output.Deliver.

@@ -98,9 +98,11 @@ func (m *Machine) classifyAttempt(request *Request) (isShed bool) {
 	window := attempt.Arrival.Window()
 	hint := m.shedHints[poolKey{attempt.Tenant, attempt.Model}]
 	if contract := m.catalog.Plans.FindPlan(window).FindContract(attempt.Tenant, attempt.Model); contract != nil {
-		request.FloorRPS, request.contractDeadline = contract.FloorRPS, contract.Deadline
+		request.Contract, request.contractDeadline = contract, contract.Deadline
 		if contract.Covers(attempt.Size) && !m.isFloorFull(poolKey{attempt.Tenant, attempt.Model}, window) {
 			return false
+		} else if contract.RejectsOverflow && contract.Covers(attempt.Size) {
+			hint.until = max(hint.until, m.now+time.Millisecond) // The leader would refuse it too.
 		}
 	}
 	if m.takeUnheldKey(request) {

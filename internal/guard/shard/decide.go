@@ -156,6 +156,9 @@ func (d *decider) decideNewRequest(
 			decision.Cause = protocol.CodeOverloaded
 		}
 	}
+	if result.FloorStatus.IsRejected() {
+		scheduled = dispatch.SubmitResult{Override: protocol.OverrideClass} // The tenant's flex requests are not shed.
+	}
 	decision.Override = getOverride(decision, scheduled.Override)
 
 	index := d.ledger.GetNextTicketIndex()
@@ -170,12 +173,12 @@ func (d *decider) decideNewRequest(
 	}
 
 	update := d.sessions.addUpdate(from, attempt.Handle)
-	isAboveFloor := result.FloorStatus.Entitlement == ledger.AboveFloor
+	isFloorFull := d.describeFloor(update, attempt, &result.FloorStatus)
 	if decision.Cause != protocol.CodeNone {
 		describeRefusal(update, attempt, decision.ID, decision.Cause)
 		update.PlansVersion = d.ledger.PlansVersion
 		if decision.Cause == protocol.CodeOverloaded {
-			update.ShedFor, update.FloorFull = scheduled.ShedFor, isAboveFloor
+			update.ShedFor, update.FloorFull = scheduled.ShedFor, isFloorFull
 		}
 		return
 	}
@@ -186,7 +189,6 @@ func (d *decider) decideNewRequest(
 		}
 		decision.Override = getOverride(decision, scheduled.Override) // The ledger does not read it.
 		decision.OutsideShare = scheduled.OutsideShare                // Nor this.
-		update.FloorRemaining = result.FloorStatus.Contract.FloorRPS - result.FloorStatus.Counts.Offered - 1
 	}
 	admitted := d.tickets.reset(index, attempt.Model, d.step.elapsed)
 	admitted.job = job
@@ -201,7 +203,21 @@ func (d *decider) decideNewRequest(
 	admitted.holders = append(admitted.holders, holder{session: from, epoch: from.reply.Epoch, handle: attempt.Handle})
 	d.notifier.describeOpen(update, admitted)
 	// A catalog from within the window has its final floor, so this statement needs no PlansVersion.
-	update.FloorFull = isAboveFloor && d.step.catalog.Time >= update.Window.Start()
+	update.FloorFull = isFloorFull && d.step.catalog.Time >= update.Window.Start()
+}
+
+// describeFloor sets update.FloorRemaining, and reports whether no later request of the window can be in-floor.
+func (d *decider) describeFloor(update *protocol.Update, attempt *protocol.Attempt, status *ledger.FloorStatus) bool {
+	update.FloorRemaining = status.Remaining
+	if status.Entitlement >= ledger.Reserved {
+		update.FloorRemaining -= status.Cost
+	}
+	if status.Contract == nil || !status.Contract.IsTokenFloor() {
+		return status.Entitlement == ledger.AboveFloor
+	}
+	update.FloorRemaining /= catalog.TokenWeightScale
+	mayGetRefund := attempt.Arrival.Window() > d.ledger.Time.Window()
+	return status.Entitlement == ledger.AboveFloor && !mayGetRefund
 }
 
 // submitJob offers a new request to the scheduler. The job is nil if the scheduler refuses it.

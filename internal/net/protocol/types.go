@@ -85,6 +85,14 @@ func (t Time) UTC() time.Time { return time.UnixMicro(int64(t)).UTC() }
 // Start returns the first instant of the window.
 func (w Window) Start() Time { return Time(w) * 1e6 }
 
+// ToBound returns the start of the window in UTC, or the zero time for window 0.
+func (w Window) ToBound() time.Time {
+	if w == 0 {
+		return time.Time{}
+	}
+	return w.Start().UTC()
+}
+
 // Class is the service class of a ticket.
 type Class uint8
 

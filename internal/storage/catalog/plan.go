@@ -51,6 +51,20 @@ type Contract struct {
 // IsTokenFloor reports whether the floor is in weighted tokens.
 func (t *Contract) IsTokenFloor() bool { return t.FloorTokens != 0 }
 
+// The values of a contract's overflow in the tenants file.
+const (
+	OverflowSpill  = "spill"
+	OverflowReject = "reject"
+)
+
+// GetOverflowName returns OverflowSpill or OverflowReject.
+func (t *Contract) GetOverflowName() string {
+	if t.RejectsOverflow {
+		return OverflowReject
+	}
+	return OverflowSpill
+}
+
 // IsInForce reports whether window is between the contract's start and end.
 func (t *Contract) IsInForce(window protocol.Window) bool {
 	return t.StartsAt <= window && (t.EndsAt == 0 || window < t.EndsAt)

@@ -125,6 +125,14 @@ func (t *Contract) GetReservedBurst() int64 {
 	return int64(uint64(t.BurstTokens)*uint64(t.ReservedTokens)/uint64(t.FloorTokens)) * TokenWeightScale
 }
 
+// ToMap returns the weights as the tenants file has them.
+func (w *TokenWeights) ToMap() map[string]float64 {
+	const scale = TokenWeightScale
+	return map[string]float64{
+		"input": float64(w.Input) / scale, "cached_input": float64(w.CachedInput) / scale, "output": float64(w.Output) / scale,
+	}
+}
+
 // GetCost returns the weighted tokens of outcome, times TokenWeightScale.
 func (w *TokenWeights) GetCost(outcome *protocol.Outcome) int64 {
 	cached := min(outcome.CachedTokens, outcome.PromptTokens)

@@ -80,6 +80,7 @@ func (r *partRelay) finishPart(err error) {
 		return
 	}
 	batch.tokens.Prompt += completion.Tokens.Prompt
+	batch.tokens.Cached += completion.Tokens.Cached
 	batch.tokens.IsEstimated = batch.tokens.IsEstimated || completion.Tokens.IsEstimated
 	response := aliasString(completion.Body)
 	data := gjson.Get(response, "data")

@@ -26,13 +26,13 @@ type tokenCounter struct {
 	request *rewrittenRequest
 	// maxEchoTokens is the result of estimateEchoTokens.
 	maxEchoTokens int64
-	// prompt and completion are the totals.
-	prompt, completion int64
-	hasPromptCount     bool
-	hasChoice          bool
-	// sequences has each choice, and prompts the token count of each prompt.
+	// prompt and completion are the totals, and cached is a part of prompt.
+	prompt, completion, cached int64
+	hasPromptCount             bool
+	hasChoice                  bool
+	// sequences has each choice, and prompts the token counts of each prompt.
 	sequences indexedValues[sequenceCount]
-	prompts   indexedValues[int64]
+	prompts   indexedValues[promptCount]
 	// estimatedCount is the count of sequences with isEstimated.
 	estimatedCount int
 	// unfinishedCount is the count of sequences with isStarted and without isFinished.
@@ -71,6 +71,8 @@ func (v *indexedValues[T]) getValue(index int64) *T {
 	return v.others[index]
 }
 
+type promptCount struct{ tokens, cached int64 }
+
 type sequenceCount struct {
 	tokens int64
 	// isEstimated says that the choice has content which no reported count covers.
@@ -95,6 +97,7 @@ func (t *tokenCounter) getTokens() core.Tokens {
 	tokens := core.Tokens{
 		Prompt:      uint32(min(t.prompt, math.MaxUint32)),
 		Completion:  uint32(min(t.completion, math.MaxUint32)),
+		Cached:      uint32(min(t.cached, math.MaxUint32)),
 		IsEstimated: !t.hasPromptCount || t.estimatedCount > 0,
 	}
 	if t.runningTotal.IsEstimated {
@@ -190,24 +193,29 @@ func (t *tokenCounter) addDocument(d *document) (summary documentSummary, err er
 	}
 
 	prompt, completion := readCount(d.usage, "prompt_tokens"), readCount(d.usage, "completion_tokens")
+	cached := readCount(d.usage, "prompt_tokens_details.cached_tokens")
 	p := t.request.profile
 	if p.isLlamaCpp && !d.usage.IsObject() {
-		prompt = readCount(d.timings, "cache_n") + readCount(d.timings, "prompt_n")
+		cached = readCount(d.timings, "cache_n")
+		prompt = cached + readCount(d.timings, "prompt_n")
 		completion = readCount(d.timings, "predicted_n")
 	}
 	switch {
 	case prompt == 0 && completion == 0:
 		// Ollama puts zero usage into each event of a text completion.
 	case p.isLlamaCpp && t.request.isStream:
-		t.addSequenceReport(t.latestIndex, prompt, completion)
+		t.addSequenceReport(t.latestIndex, promptCount{prompt, cached}, completion)
 	case p.hasEventUsage && t.request.isStream && summary.choiceCount == 1:
 		// vLLM and SGLang count each choice apart. Adding up another server's running totals would overcharge.
-		t.addSequenceReport(t.latestIndex, prompt, completion)
+		t.addSequenceReport(t.latestIndex, promptCount{prompt, cached}, completion)
 		t.isPerChoice = t.isPerChoice || completion < t.contentTokens
 		isAmbiguous := !t.isPerChoice && t.completion > completion
-		t.runningTotal = core.Tokens{Prompt: uint32(prompt), Completion: uint32(completion), IsEstimated: isAmbiguous}
+		t.runningTotal = core.Tokens{
+			Prompt: uint32(prompt), Cached: uint32(cached), Completion: uint32(completion), IsEstimated: isAmbiguous,
+		}
 	default:
 		t.setTotals(prompt, completion)
+		t.cached = cached
 	}
 	return summary, nil
 }
@@ -236,10 +244,10 @@ func (t *tokenCounter) setSequence(sequence *sequenceCount, tokens int64, isEsti
 
 // addSequenceReport takes the counts of one choice. The choices of a prompt have consecutive indexes,
 // and their prompt counts once.
-func (t *tokenCounter) addSequenceReport(index, prompt, completion int64) {
+func (t *tokenCounter) addSequenceReport(index int64, prompt promptCount, completion int64) {
 	t.setSequence(t.sequences.getValue(index), completion, false)
 	previous := t.prompts.getValue(index / t.request.choicesPerPrompt)
-	t.prompt = max(t.prompt+prompt-*previous, 0)
+	t.prompt, t.cached = max(t.prompt+prompt.tokens-previous.tokens, 0), max(t.cached+prompt.cached-previous.cached, 0)
 	*previous = prompt
 	t.hasPromptCount = true
 }

@@ -106,6 +106,7 @@ func (u *unaryParts) addPart(index int, completion core.Completion) {
 	}
 	if index%u.batch.choicesPerPrompt == 0 { // A prompt counts once for all its choices.
 		u.tokens.Prompt += completion.Tokens.Prompt
+		u.tokens.Cached += completion.Tokens.Cached
 	}
 	u.tokens.Completion += completion.Tokens.Completion
 	u.tokens.IsEstimated = u.tokens.IsEstimated || completion.Tokens.IsEstimated

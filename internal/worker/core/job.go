@@ -130,6 +130,7 @@ func (j *Job) getKey() resultcache.Key { return resultcache.Key{Shard: j.Shard, 
 func (j *Job) setTokens(tokens Tokens) {
 	j.outcome.PromptTokens = tokens.Prompt
 	j.outcome.CompletionTokens = tokens.Completion
+	j.outcome.CachedTokens = min(tokens.Cached, tokens.Prompt)
 	j.outcome.Estimated = tokens.IsEstimated
 }
 

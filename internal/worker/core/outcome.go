@@ -11,6 +11,8 @@ import (
 // Tokens is an executor's count for a job so far.
 type Tokens struct {
 	Prompt, Completion uint32
+	// Cached is the part of Prompt that the server found in its prefix cache.
+	Cached uint32
 	// IsEstimated says that a count is a lower bound, and not the model server's own.
 	IsEstimated bool
 }

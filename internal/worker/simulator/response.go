@@ -50,7 +50,7 @@ func (e *execution) appendUsage(buffer []byte) []byte {
 		buffer = appendNumber(buffer, `,"completion_tokens":`, int(tokens.Completion))
 	}
 	if e.batch != nil {
-		buffer = appendNumber(buffer, `,"prompt_tokens_details":{"cached_tokens":`, e.batch.countCachedTokens())
+		buffer = appendNumber(buffer, `,"prompt_tokens_details":{"cached_tokens":`, int(tokens.Cached))
 		buffer = append(buffer, '}')
 	}
 	return append(appendNumber(buffer, `,"total_tokens":`, int(tokens.Prompt)+int(tokens.Completion)), "}}"...)

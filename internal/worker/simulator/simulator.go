@@ -226,7 +226,11 @@ func (e *execution) isStreaming() bool {
 }
 
 func (e *execution) getTokens() core.Tokens {
-	return core.Tokens{Prompt: e.promptTokens, Completion: uint32(e.generated * e.choices)}
+	tokens := core.Tokens{Prompt: e.promptTokens, Completion: uint32(e.generated * e.choices)}
+	if e.batch != nil {
+		tokens.Cached = uint32(e.batch.countCachedTokens())
+	}
+	return tokens
 }
 
 // getTokenTime returns when the token with that number, from 1, is generated.
