@@ -177,6 +177,9 @@ components:
     x-ratelimit-limit-requests: {description: The floor of the contract, schema: {type: integer}}
     x-ratelimit-remaining-requests: {description: 'The unused floor in this window, except on a replay', schema: {type: integer}}
     x-ratelimit-reset-requests: {description: The time to the next window, schema: {type: string, pattern: '^[0-9]+ms$'}}
+    x-ratelimit-limit-tokens: {description: The burst of a token floor, schema: {type: integer}}
+    x-ratelimit-remaining-tokens: {description: 'Its balance after this request''s estimate, or 0 in debt', schema: {type: integer}}
+    x-ratelimit-reset-tokens: {description: The time until its balance is full, schema: {type: string, pattern: '^[0-9]+ms$'}}
     x-should-retry: {description: Whether a retry is safe and may succeed, required: true, schema: {type: boolean}}
     Retry-After: {description: The retry delay in seconds, schema: {type: integer, minimum: 1}}
     retry-after-ms: {description: The retry delay in milliseconds, schema: {type: integer, minimum: 1}}
@@ -194,6 +197,9 @@ components:
         x-ratelimit-limit-requests: {$ref: '#/components/headers/x-ratelimit-limit-requests'}
         x-ratelimit-remaining-requests: {$ref: '#/components/headers/x-ratelimit-remaining-requests'}
         x-ratelimit-reset-requests: {$ref: '#/components/headers/x-ratelimit-reset-requests'}
+        x-ratelimit-limit-tokens: {$ref: '#/components/headers/x-ratelimit-limit-tokens'}
+        x-ratelimit-remaining-tokens: {$ref: '#/components/headers/x-ratelimit-remaining-tokens'}
+        x-ratelimit-reset-tokens: {$ref: '#/components/headers/x-ratelimit-reset-tokens'}
       content:
         application/json:
           schema: {type: object}
@@ -211,6 +217,9 @@ components:
         x-ratelimit-limit-requests: {$ref: '#/components/headers/x-ratelimit-limit-requests'}
         x-ratelimit-remaining-requests: {$ref: '#/components/headers/x-ratelimit-remaining-requests'}
         x-ratelimit-reset-requests: {$ref: '#/components/headers/x-ratelimit-reset-requests'}
+        x-ratelimit-limit-tokens: {$ref: '#/components/headers/x-ratelimit-limit-tokens'}
+        x-ratelimit-remaining-tokens: {$ref: '#/components/headers/x-ratelimit-remaining-tokens'}
+        x-ratelimit-reset-tokens: {$ref: '#/components/headers/x-ratelimit-reset-tokens'}
       content:
         application/json:
           schema: {$ref: '#/components/schemas/Status'}
@@ -231,6 +240,9 @@ components:
         x-ratelimit-limit-requests: {$ref: '#/components/headers/x-ratelimit-limit-requests'}
         x-ratelimit-remaining-requests: {$ref: '#/components/headers/x-ratelimit-remaining-requests'}
         x-ratelimit-reset-requests: {$ref: '#/components/headers/x-ratelimit-reset-requests'}
+        x-ratelimit-limit-tokens: {$ref: '#/components/headers/x-ratelimit-limit-tokens'}
+        x-ratelimit-remaining-tokens: {$ref: '#/components/headers/x-ratelimit-remaining-tokens'}
+        x-ratelimit-reset-tokens: {$ref: '#/components/headers/x-ratelimit-reset-tokens'}
       content:
         application/json:
           schema:
@@ -312,23 +324,32 @@ components:
           items:
             type: object
             additionalProperties: false
-            required: [model, floor_rps, reserved_rps, deadline_ms, burst, max_request_bytes, floor_bytes_per_second]
+            required: [model, floor_rps, reserved_rps, deadline_ms, burst, max_request_bytes, floor_bytes_per_second, overflow]
             properties:
               model: {type: string}
-              floor_rps: {type: integer}
+              floor_rps: {type: integer, description: 0 for a token floor}
               reserved_rps: {type: integer, description: The part of the floor that live capacity backs}
               deadline_ms: {type: integer}
-              burst: {type: integer}
+              floor_tokens_per_second: {type: integer}
+              reserved_tokens_per_second: {type: integer, description: Absent if it is 0}
+              token_weights: {type: object, additionalProperties: {type: number}}
+              burst: {type: integer, description: In the unit of the floor}
+              max_concurrency: {type: integer}
+              min_output_tokens_per_second: {type: integer}
+              overflow: {type: string, enum: [spill, reject]}
+              starts_at: {type: string, format: date-time}
+              ends_at: {type: string, format: date-time}
               max_request_bytes: {type: integer}
               max_request_tokens: {type: integer}
               floor_bytes_per_second: {type: integer, description: The rate of request bodies for which memory is reserved}
     UsageTotals:
       type: object
-      required: [billed_requests, prompt_tokens, completion_tokens, estimated_requests, credited_requests]
+      required: [billed_requests, prompt_tokens, completion_tokens, cached_tokens, estimated_requests, credited_requests]
       properties:
         billed_requests: {type: integer, format: int64}
         prompt_tokens: {type: integer, format: int64}
         completion_tokens: {type: integer, format: int64}
+        cached_tokens: {type: integer, format: int64, description: The part of prompt_tokens from a prefix cache.}
         estimated_requests: {type: integer, format: int64, description: Billed requests whose token counts are lower bounds.}
         credited_requests: {type: integer, format: int64, description: Reversed bills. The other counts exclude them.}
     Usage:
