@@ -40,10 +40,13 @@ Tenants lose the text of llama.cpp's 500s for their own mistakes, such as a temp
 
 ## Still free
 
-A stream that another tenant preempts, that loses a node, that is silent as it reaches `request_timeout`, or that has no key and whose connection the gateway evicts.
-
-A tenant with a contract could fill the slots with its own best-effort streams and preempt each near its end with a small in-floor request. Such a stream is now billed for its delivered part.
-Billing every preemption was rejected: the tenant would pay for a failure that it did not cause. The cost is that an honest tenant pays for the part of a stream that its own in-floor request has cut.
+A stream that is preempted, loses a node, or is silent as it reaches `request_timeout`.
 
 At first every timeout was free, because the leader cannot tell its cause. But with `max_tokens` and `ignore_eos`, a tenant got 917 tokens unbilled at a `request_timeout` of 9 s.
 So the worker now ends a stream that still generates in the last eighth of its timeout, at most 5 s, and bills its delivered part. The cost is that a slow server's stream is billed too.
+
+## A tenant's own preemption
+
+A tenant with a contract can fill the slots with best-effort streams, and preempt them with small in-floor requests. Billing such a stream's delivered part was built (40860d2a) and reverted:
+a failure is not billed, and any tenant above its floor would have paid for failures that the scheduler chose. The checkers could not tell who had preempted, either.
+Preempting the stream that loses least bounds what a tenant can gain this way, but does not remove it.

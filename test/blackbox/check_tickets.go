@@ -205,7 +205,7 @@ func (c *checker) checkOutcome(t *ticket, h *history) {
 			return a.Kind == kindCancel || a.Abandoned || (a.Stream && a.TimedOut)
 		}), outcome, h.attempts)
 		c.checkCancellationBill(t, h, &execution)
-	case (outcome.Code == "timeout" || outcome.Code == "preempted") && outcome.Billed:
+	case outcome.Code == "timeout" && outcome.Billed:
 		c.checkCancellationBill(t, h, &execution)
 	default:
 		c.expect("Billing: a failure is not billed", !outcome.Billed, outcome)

@@ -108,9 +108,9 @@ func (a *assigner) finishTicket(open *ticket, outcome protocol.Outcome) {
 	case protocol.CodeNone:
 		outcome.Billed = true
 	case protocol.CodeCancelled:
-	case protocol.CodeOutputTooLarge, protocol.CodeInvalidOutput, protocol.CodeTimeout, protocol.CodePreempted:
+	case protocol.CodeOutputTooLarge, protocol.CodeInvalidOutput, protocol.CodeTimeout:
 		outcome.Billed = outcome.Billed && a.tickets.getState(open).Stream
-	case protocol.CodeWorkerLost, protocol.CodeResultStorageFull, protocol.CodeGatewayLost:
+	case protocol.CodePreempted, protocol.CodeWorkerLost, protocol.CodeResultStorageFull, protocol.CodeGatewayLost:
 		outcome.Billed = false
 	default:
 		outcome.Cause, outcome.Billed = protocol.CodeWorkerError, false

@@ -146,10 +146,8 @@ func (c Code) String() string { return getName(codeNames[:], uint8(c)) }
 func (c Code) IsCausedByOutput() bool { return c == CodeOutputTooLarge || c == CodeInvalidOutput }
 
 // MayBillDeliveredPart reports whether a stream that fails with c can be billed. CodeTimeout is billed only if the
-// stream was still generating, and CodePreempted only if a request of its own tenant took its slot.
-func (c Code) MayBillDeliveredPart() bool {
-	return c.IsCausedByOutput() || c == CodeTimeout || c == CodePreempted
-}
+// stream was still generating.
+func (c Code) MayBillDeliveredPart() bool { return c.IsCausedByOutput() || c == CodeTimeout }
 
 func getName(names []string, value uint8) string {
 	if int(value) < len(names) {

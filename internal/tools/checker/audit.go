@@ -109,9 +109,7 @@ func (t *aggregate) checkBill(r *request, ticket *ticket) {
 	}
 	completed := outcome.State == history.StateCompleted
 	switch {
-	case outcome.Code.IsBilledOnDelivery(), outcome.Code == history.CodeTimeout && outcome.Billed,
-		outcome.Code == history.CodePreempted && outcome.Billed && ticket.origin != nil &&
-			ticket.origin.Has(history.FlagStream):
+	case outcome.Code.IsBilledOnDelivery(), outcome.Code == history.CodeTimeout && outcome.Billed:
 		t.checkPartialBill(r, ticket)
 	case outcome.Billed != completed:
 		t.reportRequest(ruleWrongBill, r, "outcome %s %s has billed %t", outcome.State, outcome.Code, outcome.Billed)

@@ -240,7 +240,7 @@ func TestFailureIsBillableOnlyForAStreamThatItsOutputEnded(t *testing.T) {
 			state.Begin(record.Header{Time: start, PredatesVersion7: test.predatesVersion7})
 			err := state.Apply(&record.Outcome{Ticket: decision.ID, Outcome: protocol.Outcome{Cause: cause, Billed: true}})
 			isOwnOutput := cause == protocol.CodeOutputTooLarge || cause == protocol.CodeInvalidOutput ||
-				cause == protocol.CodeTimeout || cause == protocol.CodePreempted
+				cause == protocol.CodeTimeout
 			require.Equal(t, isOwnOutput && test.isStream && !test.predatesVersion7, err == nil, "%s %+v", cause, test)
 		}
 	}

@@ -166,12 +166,12 @@ func (j *Job) updateRecipients(ack *protocol.Ack) {
 func (j *Job) hasDeliveredContent() bool { return len(j.recipients) > 0 }
 
 func (j *Job) awaitsAcks() bool {
-	return j.pendingAckCount > 0 && (!j.hasDeliveredContent() || j.isEndedByTenant())
+	return j.pendingAckCount > 0 && (!j.hasDeliveredContent() || j.isEndedByOutput())
 }
 
 func (j *Job) isBilled() bool {
 	return j.outcome.Cause == protocol.CodeNone || j.stopReason == protocol.StopCancelBilled ||
-		(j.stopReason == protocol.StopCancel || j.isEndedByTenant()) && j.hasDeliveredContent()
+		(j.stopReason == protocol.StopCancel || j.isEndedByOutput()) && j.hasDeliveredContent()
 }
 
 func (h *Host) finishAwaitingJob(now protocol.Time, job *Job) {

@@ -86,7 +86,7 @@ func (h *Host) Complete(now protocol.Time, job *Job, completion Completion) {
 		worker.promptJob = nil
 	}
 	job.setTokens(completion.Tokens)
-	if job.isEndedByTenant() && job.phase != phaseAborted {
+	if job.isEndedByOutput() && job.phase != phaseAborted {
 		job.requestDeliveredBytes(body)
 	}
 	switch {
@@ -139,7 +139,7 @@ func (h *Host) setFinalOutcome(now protocol.Time, job *Job) {
 	outcome.Execution = now.Sub(job.start)
 	outcome.Billed = job.isBilled()
 	outcome.IsKeyless = outcome.Cause == protocol.CodeNone && job.dependsOnItsGateway()
-	if outcome.Billed && job.isEndedByTenant() {
+	if outcome.Billed && job.isEndedByOutput() {
 		job.excludeUndeliveredTokens()
 	}
 	outcome.Estimated = outcome.Estimated && outcome.Billed

@@ -8,7 +8,7 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
-// A stream that its own output or tenant ends (Job.isEndedByTenant) is billed for the events that a gateway has
+// A stream that its own output ends (Job.isEndedByOutput) is billed for the events that a gateway has
 // written to a client. A slow client may be far behind the executor, so the outcome waits for the gateways' offsets.
 
 // The leader fails a ticket unbilled at its timeout. So a stream that is still generating ends earlier, by a fraction
@@ -46,19 +46,10 @@ type streamDelivery struct {
 	errorBody []byte
 	// hasReachedTimeout says that the executor emitted content while Job.isWithinTimeoutMargin.
 	hasReachedTimeout bool
-	// isSelfPreempted says that a job of the same tenant preempted the stream.
-	isSelfPreempted bool
 }
 
-func (j *Job) isEndedByTenant() bool {
-	return j.outcome.Cause.IsCausedByOutput() || j.delivery.hasReachedTimeout || j.delivery.isSelfPreempted
-}
-
-// preemptJob cancels the running job preempted for successor. A tenant can preempt its own streams at will.
-func (h *Host) preemptJob(now protocol.Time, preempted, successor *Job) {
-	preempted.delivery.isSelfPreempted = preempted.phase == phaseRunning && len(preempted.delivery.marks) > 0 &&
-		preempted.Tenant == successor.Tenant
-	h.cancelJob(now, preempted, protocol.CodePreempted)
+func (j *Job) isEndedByOutput() bool {
+	return j.outcome.Cause.IsCausedByOutput() || j.delivery.hasReachedTimeout
 }
 
 func (j *Job) isWithinTimeoutMargin(now protocol.Time) bool {

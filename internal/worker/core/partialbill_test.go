@@ -92,29 +92,3 @@ func TestStreamIsBilledAtItsTimeoutOnlyIfItIsStillGenerating(t *testing.T) {
 		require.Equal(t, isGenerating, f.Results[1].Outcome.Billed)
 	}
 }
-
-func TestPreemptedStreamIsBilledOnlyIfItsOwnTenantPreemptedIt(t *testing.T) {
-	const event = "event\n\n"
-	for _, isOwnTenant := range []bool{false, true} {
-		f := newFixture(core.NewDefaultLimits(), 1, time.Second)
-		f.sendDispatch(1, withPriority(protocol.PriorityBestEffort))
-		for count := range uint32(3) {
-			f.host.Emit(f.now, f.jobs[1], []byte(event), core.Tokens{Completion: count + 1})
-		}
-		f.sendDispatch(2, withPreemption(0), func(d *protocol.Dispatch) {
-			if !isOwnTenant {
-				d.Tenant++
-			}
-		})
-		f.completeJob(1)
-		require.Equal(t, []uint64{1, 2}, f.started, "the slot does not wait for the gateway's offset")
-		f.host.HandleAcks(f.now, f.Session, &protocol.Acks{Answered: protocol.AckRequest{Ticket: 1},
-			Acks: []protocol.Ack{{Ticket: 1, HasDeliveredContent: true, DeliveredBytes: uint64(2 * len(event))}}})
-		outcome := f.Results[1].Outcome
-		require.Equal(t, protocol.CodePreempted, outcome.Cause)
-		require.Equal(t, isOwnTenant, outcome.Billed)
-		if isOwnTenant {
-			require.EqualValues(t, 2, outcome.CompletionTokens)
-		}
-	}
-}

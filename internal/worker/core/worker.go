@@ -231,7 +231,7 @@ func (h *Host) preemptJobs(now protocol.Time, worker *Worker) {
 					h.scheduleAfterMinRunTime(now, job)
 					return
 				}
-				h.preemptJob(now, preempted, job)
+				h.cancelJob(now, preempted, protocol.CodePreempted)
 			}
 		}
 	}
