@@ -142,8 +142,10 @@ func printStatus(output io.Writer, status *admin.Status, listAll bool) error {
 			}
 		}),
 		printSection(output, modelColumns, status.Models, listModelCells),
+		printSection(output, tokenModelColumns, listTokenModels(status.Models), listTokenModelCells),
 		printZones(output, status.Zones),
 		printSection(output, contractColumns, contracts, listContractCells),
+		printSection(output, tokenContractColumns, listTokenContracts(contracts), listTokenContractCells),
 		printSection(output, workerColumns, workers, func(worker admin.WorkerStatus) []any {
 			assigned := fmt.Sprint(worker.Assigned)
 			if worker.AssignedIncomplete {
@@ -214,6 +216,9 @@ func listContractCells(contract admin.ContractStatus) []any {
 	}
 	terms := []any{contract.Tenant + "/" + contract.Model, contract.FloorRPS, contract.ReservedRPS,
 		time.Duration(contract.DeadlineMS) * time.Millisecond}
+	if contract.FloorTokens != 0 {
+		terms[1], terms[2] = fmt.Sprint(contract.FloorTokens, " tokens"), fmt.Sprint(contract.ReservedTokens, " tokens")
+	}
 	reason := contract.Reason
 	if reason == "" && contract.Warning != "" {
 		reason = "idle after a missed deadline"

@@ -189,7 +189,7 @@ func (g *gateway) newOutcomeError(status *protocol.Update) *apiError {
 			outcome.Cause,
 			failure.status,
 			fmt.Sprintf("%s: live_capacity_rps %d, floor_sum_rps %d, shortfall_rps %d",
-				failure.message, model.LiveCapacityRPS, model.FloorSumRPS, model.GetShortfallRPS()),
+				failure.message, model.LiveCapacityRPS, model.GetFloorSumRPS(), model.GetShortfallRPS()),
 		)
 	}
 	return failure

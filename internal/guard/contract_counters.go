@@ -7,6 +7,7 @@ import (
 	"github.com/floorguard/floorguard/internal/base/wait"
 	"github.com/floorguard/floorguard/internal/guard/stats"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 // contractSampleInterval bounds the error of an increase's time while no scrape arrives.
@@ -56,6 +57,7 @@ func (c *contractCounters) addIncreases(now time.Duration, summaries map[protoco
 			}
 			sum.Conforming += computeIncrease(last.Conforming, next.Conforming)
 			sum.DeadlineMissed += computeIncrease(last.DeadlineMissed, next.DeadlineMissed)
+			sum.Tokens.Add(computeTokenIncrease(&last.Tokens, &next.Tokens))
 			c.sums[key.contractKey], nextTotals[key] = sum, next
 		}
 	}
@@ -63,11 +65,22 @@ func (c *contractCounters) addIncreases(now time.Duration, summaries map[protoco
 }
 
 // computeIncrease returns the increase of a counter, which has restarted from 0 if next is below last.
-func computeIncrease(last, next uint64) uint64 {
+func computeIncrease[T uint64 | float64](last, next T) T {
 	if next < last {
 		return next
 	}
 	return next - last
+}
+
+func computeTokenIncrease(last, next *catalog.TokenCounts) catalog.TokenCounts {
+	return catalog.TokenCounts{
+		PromptTokens:     computeIncrease(last.PromptTokens, next.PromptTokens),
+		CachedTokens:     computeIncrease(last.CachedTokens, next.CachedTokens),
+		CompletionTokens: computeIncrease(last.CompletionTokens, next.CompletionTokens),
+		WeightedTokens:   computeIncrease(last.WeightedTokens, next.WeightedTokens),
+		RatedStreams:     computeIncrease(last.RatedStreams, next.RatedStreams),
+		SlowStreams:      computeIncrease(last.SlowStreams, next.SlowStreams),
+	}
 }
 
 // summarizeShards returns the summaries of all local replicas.

@@ -16,13 +16,19 @@ import (
 
 // The metrics with a series for each contract.
 var (
-	floorMissedDesc    = newContractDesc("floor_missed_total", "In-floor requests that were not admitted.")
-	floorUnknownDesc   = newContractDesc("floor_unknown_total", "Refused attempts that may have missed the floor.")
-	conformingDesc     = newContractDesc("conforming_total", "Conforming requests that have ended.")
-	deadlineMissedDesc = newContractDesc("deadline_missed_total", "Conforming requests that failed or ended late.")
-	overdueDesc        = newContractDesc("overdue_requests", "Conforming requests that are open past their deadline.")
-	missedAgeDesc      = newContractDesc("floor_missed_age_seconds", "Time since floor_missed_total last increased.")
-	unknownAgeDesc     = newContractDesc("floor_unknown_age_seconds", "Time since floor_unknown_total last increased.")
+	floorMissedDesc      = newContractDesc("floor_missed_total", "In-floor requests that were not admitted.")
+	floorUnknownDesc     = newContractDesc("floor_unknown_total", "Refused attempts that may have missed the floor.")
+	conformingDesc       = newContractDesc("conforming_total", "Conforming requests that have ended.")
+	deadlineMissedDesc   = newContractDesc("deadline_missed_total", "Conforming requests that failed or ended late.")
+	promptTokensDesc     = newContractDesc("assured_prompt_tokens_total", "Prompt tokens of assured requests.")
+	cachedTokensDesc     = newContractDesc("assured_cached_tokens_total", "Those of them from a prefix cache.")
+	completionTokensDesc = newContractDesc("assured_completion_tokens_total", "Output tokens of assured requests.")
+	weightedTokensDesc   = newContractDesc("assured_weighted_tokens_total", "Tokens charged to a token floor.")
+	ratedStreamsDesc     = newContractDesc("rated_streams_total", "Assured streams with a minimum output rate.")
+	slowStreamsDesc      = newContractDesc("slow_streams_total", "Those of them below it.")
+	overdueDesc          = newContractDesc("overdue_requests", "Conforming requests that are open past their deadline.")
+	missedAgeDesc        = newContractDesc("floor_missed_age_seconds", "Time since floor_missed_total last increased.")
+	unknownAgeDesc       = newContractDesc("floor_unknown_age_seconds", "Time since floor_unknown_total last increased.")
 )
 
 func newContractDesc(name, help string) *prometheus.Desc {
@@ -147,8 +153,11 @@ func (n *Node) collectModels(w metricWriter) {
 			"model",
 			model.Name,
 		)
-		w.writeGauge("floor_sum_rps", "Sum of the contracts' floors.", float64(model.FloorSumRPS), "model", model.Name)
-		w.writeGauge("reserved_rps", "Sum of the reservations.", float64(model.ReservedRPS), "model", model.Name)
+		w.writeGauge("floor_sum_rps", "Sum of the contracts' floors.", float64(model.GetFloorSumRPS()), "model", model.Name)
+		w.writeGauge("reserved_rps", "Sum of the reservations.", float64(model.GetReservedSumRPS()), "model", model.Name)
+		w.writeGauge("live_capacity_tokens_per_second", "Declared capacity of the live workers, in weighted tokens.",
+			float64(model.LiveCapacityTokens), "model", model.Name)
+		w.writeGauge("floor_sum_tokens_per_second", "Sum of the token floors.", float64(model.FloorSumTokens), "model", model.Name)
 		w.writeGauge(
 			"shortfall_rps",
 			"Floors that live capacity does not cover.",
@@ -159,7 +168,7 @@ func (n *Node) collectModels(w metricWriter) {
 		w.writeGauge(
 			"headroom_rps",
 			"Live capacity beyond the floors.",
-			float64(model.LiveCapacityRPS+model.GetShortfallRPS()-model.FloorSumRPS),
+			float64(model.LiveCapacityRPS+model.GetShortfallRPS()-model.GetFloorSumRPS()),
 			"model",
 			model.Name,
 		)
@@ -245,6 +254,16 @@ func (n *Node) collectContracts(w metricWriter, summaries map[protocol.ShardID]*
 		write(floorUnknownDesc, prometheus.CounterValue, float64(counted.FloorUnknown))
 		write(conformingDesc, prometheus.CounterValue, float64(counted.Conforming))
 		write(deadlineMissedDesc, prometheus.CounterValue, float64(counted.DeadlineMissed))
+		write(promptTokensDesc, prometheus.CounterValue, float64(counted.Tokens.PromptTokens))
+		write(cachedTokensDesc, prometheus.CounterValue, float64(counted.Tokens.CachedTokens))
+		write(completionTokensDesc, prometheus.CounterValue, float64(counted.Tokens.CompletionTokens))
+		if contract.IsTokenFloor() {
+			write(weightedTokensDesc, prometheus.CounterValue, counted.Tokens.WeightedTokens)
+		}
+		if contract.MinOutputTokensPerSecond != 0 {
+			write(ratedStreamsDesc, prometheus.CounterValue, float64(counted.Tokens.RatedStreams))
+			write(slowStreamsDesc, prometheus.CounterValue, float64(counted.Tokens.SlowStreams))
+		}
 		write(overdueDesc, prometheus.GaugeValue, float64(overdueCounts[key]))
 		write(missedAgeDesc, prometheus.GaugeValue, getAgeSeconds(counted.FloorMissed, now-counted.missedAt))
 		write(unknownAgeDesc, prometheus.GaugeValue, getAgeSeconds(counted.FloorUnknown, now-counted.unknownAt))

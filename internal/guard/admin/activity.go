@@ -51,8 +51,9 @@ type ContractActivity struct {
 	// Windows holds rows of: the window; offered, assured, best-effort and floor missed, of the requests that arrived
 	// in it; deadline missed, and mean and maximum latency in microseconds, of the assured ones that ended in it;
 	// the floor and the reservation; the count of those that ended, and their shortest deadline in microseconds;
-	// and 1 if offered is inexact. A moved tenant has rows on several shards.
-	Windows [][13]uint64 `json:"windows"`
+	// 1 if offered is inexact; and the prompt, cached, completion and weighted tokens of the assured ones that ended.
+	// The floor and the reservation are in the contract's unit. A moved tenant has rows on several shards.
+	Windows [][17]uint64 `json:"windows"`
 }
 
 // maxActivityWindows leaves a margin to stats.WindowCount for stats.CountingLag and the guards' clocks.
@@ -199,10 +200,11 @@ func (a *ShardActivity) addContract(current *catalog.Catalog, contract *catalog.
 		if row.HasUnconfirmed || row.HasUnknownModel {
 			inexactFlag = 1
 		}
-		added.Windows = append(added.Windows, [13]uint64{
+		added.Windows = append(added.Windows, [17]uint64{
 			uint64(row.Window), row.Offered, row.Assured, row.BestEffort, row.FloorMissed,
 			row.DeadlineMissed, uint64(row.GetMeanLatency().Microseconds()), uint64(row.LatencyMax.Microseconds()),
-			uint64(row.FloorRPS), uint64(row.ReservedRPS), row.Ended, uint64(row.Deadline.Microseconds()), inexactFlag,
+			uint64(row.Floor), uint64(row.Reserved), row.Ended, uint64(row.Deadline.Microseconds()), inexactFlag,
+			row.Tokens.PromptTokens, row.Tokens.CachedTokens, row.Tokens.CompletionTokens, uint64(row.Tokens.WeightedTokens),
 		})
 	}
 	a.Contracts = append(a.Contracts, added)

@@ -14,6 +14,9 @@ import (
 // maxContractProblems is the count of contracts that Status.Problems describes one by one.
 const maxContractProblems = 10
 
+// maxSlowStreamRatio is the part of assured streams that P10 allows to be slow.
+const maxSlowStreamRatio = 0.01
+
 // contractReport is a shard leader's counts of one contract.
 type contractReport struct {
 	Tenant     protocol.TenantID
@@ -40,6 +43,7 @@ func (r *contractReport) add(other *contractReport) {
 	minute, added := &r.LastMinute, &other.LastMinute
 	minute.add(&added.WindowCounts)
 	minute.Overdue += added.Overdue
+	minute.Tokens.Add(added.Tokens)
 	addedShare := float64(other.EndedCount) / float64(max(r.EndedCount, 1))
 	minute.MeanLatencyMS += (added.MeanLatencyMS - minute.MeanLatencyMS) * addedShare
 	minute.MaxLatencyMS = max(minute.MaxLatencyMS, added.MaxLatencyMS)
@@ -80,6 +84,7 @@ func buildContractReport(contract *stats.Contract) contractReport {
 		LastMinute: MinuteCounts{
 			WindowCounts:  convertCounts(minute),
 			Overdue:       contract.Overdue,
+			Tokens:        minute.Tokens,
 			MeanLatencyMS: toMilliseconds(minute.GetMeanLatency()),
 			MaxLatencyMS:  toMilliseconds(max(minute.LatencyMax, contract.OverdueAge)),
 			Incomplete:    minute.HasUnknownModel || minute.HasUnconfirmed || contract.HasUnknownOverdue,
@@ -95,6 +100,10 @@ func buildContractReport(contract *stats.Contract) contractReport {
 		report.Misses = append(report.Misses, fmt.Sprintf(
 			"it is unknown whether %d requests that got guard_unavailable in the last %d s missed the floor",
 			unknownCount, stats.HealthWindowCount))
+	}
+	if tokens := &contract.Recent.Tokens; float64(tokens.SlowStreams) > maxSlowStreamRatio*float64(tokens.RatedStreams) {
+		report.Misses = append(report.Misses, fmt.Sprintf("%d of %d streams were below min_output_tokens_per_second in the last %d s",
+			tokens.SlowStreams, tokens.RatedStreams, stats.HealthWindowCount))
 	}
 	if contract.IsMissingDeadlines() && contract.IsIdle() {
 		report.IdleMiss = fmt.Sprintf("%d of its last %d conforming requests, at %s, were late or failed, "+
@@ -128,14 +137,17 @@ func listContracts(current *catalog.Catalog, shardReports []replicaReport) []Con
 	add := func(contract *catalog.Contract, state, reason string) {
 		tenant := current.GetTenant(contract.Tenant)
 		status := ContractStatus{
-			Tenant:      tenant.Name,
-			Model:       current.GetModel(contract.Model).Name,
-			Shard:       int(tenant.Shard),
-			FloorRPS:    contract.FloorRPS,
-			ReservedRPS: contract.ReservedRPS,
-			DeadlineMS:  contract.Deadline.Milliseconds(),
-			State:       state,
-			Reason:      reason,
+			Tenant:         tenant.Name,
+			Model:          current.GetModel(contract.Model).Name,
+			Shard:          int(tenant.Shard),
+			FloorRPS:       contract.FloorRPS,
+			ReservedRPS:    contract.ReservedRPS,
+			FloorTokens:    contract.FloorTokens,
+			ReservedTokens: contract.ReservedTokens,
+			MaxConcurrency: contract.MaxConcurrency,
+			DeadlineMS:     contract.Deadline.Milliseconds(),
+			State:          state,
+			Reason:         reason,
 		}
 		if shardReports[tenant.Shard].HasCounts {
 			report := reports[contractKey{contract.Tenant, contract.Model}]
@@ -152,18 +164,18 @@ func listContracts(current *catalog.Catalog, shardReports []replicaReport) []Con
 	for _, contract := range inForce.Contracts {
 		switch model := current.GetModel(contract.Model); {
 		case current.GetTenant(contract.Tenant).Deleted: // Its keys are revoked, and its name may be in use again.
-		case contract.ReservedRPS >= contract.FloorRPS:
+		case contract.GetReservedRate() >= contract.GetFloorRate():
 			add(&contract, "reserved", "")
 		case model.GetShortfallRPS() > 0:
 			add(&contract, "shortfall",
-				fmt.Sprintf("live capacity of %d requests/s is below the floors of %d", model.LiveCapacityRPS, model.FloorSumRPS))
+				fmt.Sprintf("live capacity of %d requests/s is below the floors of %d", model.LiveCapacityRPS, model.GetFloorSumRPS()))
 		default:
 			add(&contract, "scheduled", "the increase waits for other shards to release capacity")
 		}
 	}
-	for _, contract := range latest.Contracts {
+	for _, contract := range current.ListContracts() {
 		if inForce.FindContract(contract.Tenant, contract.Model) == nil {
-			add(&contract, "scheduled", "takes effect at "+latest.From.Start().UTC().Format(time.RFC3339))
+			add(&contract, "scheduled", "takes effect at "+max(latest.From, contract.StartsAt).Start().UTC().Format(time.RFC3339))
 		}
 	}
 	return contracts

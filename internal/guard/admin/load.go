@@ -26,7 +26,7 @@ type TenantPlacement struct {
 	Shard  int    `json:"shard"`
 	// FormerShards still answer for request IDs from before a move.
 	FormerShards []int `json:"former_shards,omitempty"`
-	// FloorRPS is the sum over the tenant's contracts.
+	// FloorRPS is the sum over the tenant's contracts, with an estimate for token floors.
 	FloorRPS uint64 `json:"floor_rps"`
 	// DecisionRPS is the rate of admissions and logged refusals in the last 10 to 20 s.
 	// It is null if the shard's leader did not answer.
@@ -52,7 +52,7 @@ func newShardLoad(rates map[protocol.TenantID]float64, utilization float64) Shar
 func listPlacements(current *catalog.Catalog, shardReports []replicaReport) []TenantPlacement {
 	floorSums := map[protocol.TenantID]uint64{}
 	for _, contract := range current.Plans.GetLatest().Contracts {
-		floorSums[contract.Tenant] += uint64(contract.FloorRPS)
+		floorSums[contract.Tenant] += current.GetModel(contract.Model).EstimateRPS(contract.GetFloor())
 	}
 	placements := []TenantPlacement{}
 	for _, tenant := range current.Tenants {

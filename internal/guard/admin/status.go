@@ -144,10 +144,14 @@ func convertModel(model *catalog.Model) ModelStatus {
 		Name:            model.Name,
 		LiveWorkers:     model.LiveWorkers,
 		LiveCapacityRPS: model.LiveCapacityRPS,
-		FloorSumRPS:     model.FloorSumRPS,
-		ReservedRPS:     model.ReservedRPS,
+		FloorSumRPS:     model.GetFloorSumRPS(),
+		ReservedRPS:     model.GetReservedSumRPS(),
 		ShortfallRPS:    model.GetShortfallRPS(),
-		HeadroomRPS:     model.LiveCapacityRPS - min(model.LiveCapacityRPS, model.FloorSumRPS),
+		HeadroomRPS:     model.LiveCapacityRPS - min(model.LiveCapacityRPS, model.GetFloorSumRPS()),
+
+		LiveCapacityTokens: model.LiveCapacityTokens,
+		FloorSumTokens:     model.FloorSumTokens,
+		ReservedTokens:     model.ReservedTokens,
 	}
 }
 
@@ -259,7 +263,8 @@ func listWorkers(current *catalog.Catalog, controlReports, shardReports []replic
 			continue
 		}
 		status := WorkerStatus{Name: worker.Name, Model: worker.Model, Address: worker.Address, Slots: worker.Slots,
-			Zone: worker.Zone, CapacityRPS: worker.CapacityRPS, Assigned: assigned[worker.ID]}
+			Zone: worker.Zone, CapacityRPS: worker.CapacityRPS, CapacityTokens: worker.CapacityTokens,
+			Assigned: assigned[worker.ID]}
 		status.AssignedIncomplete = slices.ContainsFunc(shardReports, func(report replicaReport) bool {
 			_, isDrainKnown := slices.BinarySearch(report.DrainedWorkers, worker.ID)
 			return !report.HasCounts || worker.Drained && !isDrainKnown

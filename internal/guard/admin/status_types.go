@@ -1,6 +1,10 @@
 package admin
 
-import "time"
+import (
+	"time"
+
+	"github.com/floorguard/floorguard/internal/storage/catalog"
+)
 
 // Status is the body of GET /v1/status.
 type Status struct {
@@ -76,6 +80,10 @@ type ModelStatus struct {
 	ReservedRPS     uint64 `json:"reserved_rps"`
 	ShortfallRPS    uint64 `json:"shortfall_rps"`
 	HeadroomRPS     uint64 `json:"headroom_rps"`
+	// The rates above include token floors, as the requests that take the same part of the capacity.
+	LiveCapacityTokens uint64 `json:"live_capacity_tokens_per_second,omitzero"`
+	FloorSumTokens     uint64 `json:"floor_sum_tokens_per_second,omitzero"`
+	ReservedTokens     uint64 `json:"reserved_tokens_per_second,omitzero"`
 	// DesiredWorkers is the metric floorguard_desired_workers. A ZoneStatus omits it.
 	DesiredWorkers uint64 `json:"desired_workers,omitzero"`
 	// Lending says why idle slots are not lent to best-effort requests.
@@ -111,12 +119,13 @@ type NodeHealth struct {
 
 // WorkerStatus describes one worker.
 type WorkerStatus struct {
-	Name        string `json:"name"`
-	Model       string `json:"model"`
-	Zone        string `json:"zone,omitempty"`
-	Address     string `json:"address"`
-	Slots       uint32 `json:"slots"`
-	CapacityRPS uint32 `json:"capacity_rps"`
+	Name           string `json:"name"`
+	Model          string `json:"model"`
+	Zone           string `json:"zone,omitempty"`
+	Address        string `json:"address"`
+	Slots          uint32 `json:"slots"`
+	CapacityRPS    uint32 `json:"capacity_rps"`
+	CapacityTokens uint32 `json:"capacity_tokens_per_second,omitzero"`
 	// Assigned counts the open tickets assigned to the worker, over all shards.
 	Assigned uint32 `json:"assigned"`
 	// AssignedIncomplete is set if a shard's leader has not reported, or may still assign to this drained worker.
@@ -128,12 +137,15 @@ type WorkerStatus struct {
 
 // ContractStatus describes one contract.
 type ContractStatus struct {
-	Tenant      string `json:"tenant"`
-	Model       string `json:"model"`
-	Shard       int    `json:"shard"`
-	FloorRPS    uint32 `json:"floor_rps"`
-	ReservedRPS uint32 `json:"reserved_rps"`
-	DeadlineMS  int64  `json:"deadline_ms"`
+	Tenant         string `json:"tenant"`
+	Model          string `json:"model"`
+	Shard          int    `json:"shard"`
+	FloorRPS       uint32 `json:"floor_rps"`
+	ReservedRPS    uint32 `json:"reserved_rps"`
+	FloorTokens    uint32 `json:"floor_tokens_per_second,omitzero"`
+	ReservedTokens uint32 `json:"reserved_tokens_per_second,omitzero"`
+	MaxConcurrency uint32 `json:"max_concurrency,omitzero"`
+	DeadlineMS     int64  `json:"deadline_ms"`
 	// State is reserved, shortfall or scheduled.
 	State  string `json:"state"`
 	Reason string `json:"reason,omitempty"`
@@ -152,6 +164,8 @@ type ContractStatus struct {
 type MinuteCounts struct {
 	WindowCounts
 	LastWindow int64 `json:"last_window"`
+	// Tokens are of the assured tickets that ended.
+	Tokens catalog.TokenCounts `json:"tokens,omitzero"`
 	// Overdue is the part of DeadlineMissed that is still open.
 	Overdue uint64 `json:"overdue,omitzero"`
 	// The latencies are of the assured tickets that ended, and are omitted without one. The maximum includes Overdue.

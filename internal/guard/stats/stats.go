@@ -32,6 +32,7 @@ type Counts struct {
 	LatencySum, LatencyMax time.Duration
 	// Conforming is the conforming part of Ended, and DeadlineMissed the part of that which was late or failed.
 	Conforming, DeadlineMissed uint64
+	Tokens                     catalog.TokenCounts
 	// HasUnknownModel is set if Offered includes shed requests that may have been for another model.
 	HasUnknownModel bool
 	// HasUnconfirmed is set if Offered omits shed attempts that may be duplicates, FloorMissed may omit shed
@@ -42,8 +43,8 @@ type Counts struct {
 // Window is one contract's counts in one window.
 type Window struct {
 	Window protocol.Window
-	// FloorRPS is the contract's floor, and ReservedRPS the lowest reservation that a request met.
-	FloorRPS, ReservedRPS uint32
+	// Floor is the contract's floor, and Reserved the lowest reservation that a request met, in the contract's unit.
+	Floor, Reserved uint32
 	// Deadline is the shortest one of the Ended tickets.
 	Deadline time.Duration
 	Counts
@@ -56,7 +57,10 @@ type Window struct {
 }
 
 // ContractTotals are one contract's counts since the process started.
-type ContractTotals struct{ FloorMissed, FloorUnknown, Conforming, DeadlineMissed uint64 }
+type ContractTotals struct {
+	FloorMissed, FloorUnknown, Conforming, DeadlineMissed uint64
+	Tokens                                                catalog.TokenCounts
+}
 
 // account is the counts of the ledger's account with the same index.
 type account struct {
@@ -203,7 +207,7 @@ func (a *account) getWindow(window protocol.Window, contract *catalog.Contract) 
 		counts = new(Window)
 	}
 	if counts.Window < window {
-		*counts = Window{Window: window, FloorRPS: contract.FloorRPS, ReservedRPS: contract.ReservedRPS}
+		*counts = Window{Window: window, Floor: contract.GetFloorRate(), Reserved: contract.GetReservedRate()}
 	}
 	return counts
 }
@@ -217,19 +221,18 @@ func (c *Collector) addOffered(
 	count uint64,
 	added protocol.FloorCounts,
 ) {
-	w.FloorRPS = contract.FloorRPS
-	w.ReservedRPS = min(w.ReservedRPS, contract.ReservedRPS)
+	w.Floor, w.Reserved = contract.GetFloorRate(), min(w.Reserved, contract.GetReservedRate())
 	w.Offered += count
 	w.Assured += added.Assured
 	w.floor.Add(added)
-	previous := w.Counts
-	remainingFloor := w.FloorRPS - min(w.FloorRPS, w.inheritedCount)
+	previousMissed, previousUnknown := w.FloorMissed, w.FloorUnknown
+	remainingFloor := max(contract.GetInFloorLimit(), w.inheritedCount) - w.inheritedCount
 	w.FloorMissed, w.FloorUnknown = w.floor.GetMissedCount(remainingFloor), w.floor.GetUnknownCount(remainingFloor)
 	if state.Time < c.StartTime {
 		return
 	}
-	missedChange := int64(w.FloorMissed - previous.FloorMissed)
-	unknownChange := int64(w.FloorUnknown - previous.FloorUnknown)
+	missedChange := int64(w.FloorMissed - previousMissed)
+	unknownChange := int64(w.FloorUnknown - previousUnknown)
 	if w.Window < getFirstOpenWindow(state) {
 		w.provisional = ContractTotals{}
 	}
@@ -291,15 +294,12 @@ func (c *Collector) countDecision(state *ledger.Ledger, decision *record.Decisio
 	}
 	owner := c.getOrCreateAccount(index)
 	counts := owner.getWindow(attempt.Arrival.Window(), contract)
-	var added protocol.FloorCounts
-	if contract.Covers(attempt.Size) {
-		added.Eligible = 1
+	added := contract.CountDecision(attempt.Size, decision.Cause, decision.Class)
+	if added.Eligible > 0 {
 		counts.inheritedCount = max(counts.decidedCount+counts.inheritedCount, attempt.Redirect.Offered) - counts.decidedCount
 		counts.decidedCount++
 	}
-	if isAdmitted && decision.Class == protocol.Assured {
-		added.Assured = 1
-	} else if isAdmitted {
+	if isAdmitted && decision.Class == protocol.BestEffort {
 		counts.BestEffort++
 	}
 	if counts.Window < c.firstWindow { // Admissions before the snapshot may have filled the floor.
@@ -338,6 +338,11 @@ func (c *Collector) countOutcome(state *ledger.Ledger, ticket *ledger.Ticket, ou
 	counts.Deadline = min(cmp.Or(counts.Deadline, contract.Deadline), contract.Deadline)
 	counts.LatencySum += latency
 	counts.LatencyMax = max(counts.LatencyMax, latency)
+	tokens := contract.CountTokens(ticket.Size, outcome)
+	counts.Tokens.Add(tokens)
+	if state.Time >= c.StartTime {
+		owner.totals.Tokens.Add(tokens)
+	}
 	if !ticket.Conforming {
 		return
 	}
@@ -408,7 +413,7 @@ func (c *Collector) countShed(state *ledger.Ledger, shed *protocol.Shed, model p
 	}
 	owner := c.getOrCreateAccount(index)
 	counts := owner.getWindow(shed.Window, contract)
-	offeredCount, added := shed.GetCounts()
+	offeredCount, added := contract.CountShed(shed)
 	isEvicted := counts != &owner.windows[uint64(shed.Window)%WindowCount]
 	if shed.Window < c.firstWindow || isEvicted || hasOtherOwner(state, shed.Tenant, shed.Window) {
 		// counts may lack admissions of the window.

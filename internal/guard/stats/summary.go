@@ -86,6 +86,7 @@ func (c *Counts) addArrivals(other *Counts) {
 
 func (c *Counts) addOutcomes(other *Counts) {
 	c.Ended += other.Ended
+	c.Tokens.Add(other.Tokens)
 	c.LatencySum += other.LatencySum
 	c.LatencyMax = max(c.LatencyMax, other.LatencyMax)
 	c.Conforming += other.Conforming

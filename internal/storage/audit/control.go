@@ -176,7 +176,7 @@ func (h *controlHistory) findContract(
 		if !found {
 			result, found = *contract, true
 		}
-		result.ReservedRPS = min(result.ReservedRPS, contract.ReservedRPS)
+		result.SetReservedRate(min(result.GetReservedRate(), contract.GetReservedRate()))
 		if change.Time.Window() < window {
 			break
 		}

@@ -78,14 +78,17 @@ func describeEntities(before *catalog.Catalog, change *catalog.Change) (records 
 	for _, worker := range change.Workers {
 		if old := before.GetWorker(worker.ID); old == nil || getWorkerState(old) != getWorkerState(&worker) {
 			records = append(records, rareRecord{"worker", 0, worker.ModelID, []field{{"worker", worker.Name},
-				{"state", getWorkerState(&worker)}, {"slots", worker.Slots}, {"capacity_rps", worker.CapacityRPS}}})
+				{"state", getWorkerState(&worker)}, {"slots", worker.Slots}, {"capacity_rps", worker.CapacityRPS},
+				{"capacity_tokens_per_second", worker.CapacityTokens}}})
 		}
 	}
 	for _, model := range change.Models {
 		if old := before.GetModel(model.ID); old == nil || *old != model {
 			records = append(records, rareRecord{"capacity", 0, model.ID, []field{{"live_workers", model.LiveWorkers},
-				{"live_capacity_rps", model.LiveCapacityRPS}, {"floor_sum_rps", model.FloorSumRPS},
-				{"reserved_rps", model.ReservedRPS}, {"shortfall_rps", model.GetShortfallRPS()}}})
+				{"live_capacity_rps", model.LiveCapacityRPS}, {"floor_sum_rps", model.GetFloorSumRPS()},
+				{"reserved_rps", model.GetReservedSumRPS()}, {"shortfall_rps", model.GetShortfallRPS()},
+				{"live_capacity_tokens_per_second", model.LiveCapacityTokens},
+				{"floor_sum_tokens_per_second", model.FloorSumTokens}, {"reserved_tokens_per_second", model.ReservedTokens}}})
 		}
 	}
 	return records
@@ -180,10 +183,30 @@ func getContractOrEmpty(plan *catalog.Plan, key contractKey) catalog.Contract {
 	return catalog.Contract{Tenant: key.tenant, Model: key.model}
 }
 
-// hasSameTerms reports whether a and b differ at most in ReservedRPS.
+// hasSameTerms reports whether a and b differ at most in their reservations.
 func hasSameTerms(a, b catalog.Contract) bool {
-	a.ReservedRPS = b.ReservedRPS
+	a.ReservedRPS, a.ReservedTokens = b.ReservedRPS, b.ReservedTokens
 	return a == b
+}
+
+// appendOptionalTerms appends the terms that contract sets.
+func appendOptionalTerms(fields []field, contract *catalog.Contract) []field {
+	for _, term := range []struct {
+		field
+		isSet bool
+	}{
+		{field{"token_weights", contract.Weights.ToMap()}, contract.IsTokenFloor()},
+		{field{"max_concurrency", contract.MaxConcurrency}, contract.MaxConcurrency != 0},
+		{field{"min_output_tokens_per_second", contract.MinOutputTokensPerSecond}, contract.MinOutputTokensPerSecond != 0},
+		{field{"overflow", contract.GetOverflowName()}, contract.RejectsOverflow},
+		{field{"starts_at", contract.StartsAt.ToBound()}, contract.StartsAt != 0},
+		{field{"ends_at", contract.EndsAt.ToBound()}, contract.EndsAt != 0},
+	} {
+		if term.isSet {
+			fields = append(fields, term.field)
+		}
+	}
+	return fields
 }
 
 // describeContracts lists how change alters the contracts of the current and later windows. A record supersedes
@@ -220,19 +243,24 @@ func describeContracts(before catalog.Plans, change *catalog.Change) (records []
 			described[key] = contract
 			next := rareRecord{"reservation", key.tenant, key.model,
 				[]field{{"window", window}, {"floor_rps", contract.FloorRPS}, {"reserved_rps", contract.ReservedRPS}}}
+			if contract.IsTokenFloor() {
+				next.fields = append(next.fields, field{"floor_tokens_per_second", contract.FloorTokens},
+					field{"reserved_tokens_per_second", contract.ReservedTokens})
+			}
 			if hasNewTerms {
 				hasContractRecord[key] = true
 				next.recordType = "contract"
 				next.fields = append(
 					next.fields,
 					field{"deadline_ms", contract.Deadline.Milliseconds()},
-					field{"burst", contract.Burst},
+					field{"burst", contract.Burst + contract.BurstTokens},
 					field{"max_request_bytes", contract.MaxRequestBytes},
 					field{"max_request_tokens", contract.MaxRequestTokens},
 					field{"floor_bytes_per_second", contract.FloorBytesPerSecond},
 					field{"deleted", plan.FindContract(key.tenant, key.model) == nil},
 					getActorField(change),
 				)
+				next.fields = appendOptionalTerms(next.fields, &contract)
 			}
 			records = append(records, next)
 		}

@@ -160,6 +160,7 @@ func (w *lineWriter) writeCredit(e *event) {
 	w.writeString("code", e.outcome.Cause.String())
 	w.writeInteger("prompt_tokens", int64(e.outcome.PromptTokens))
 	w.writeInteger("completion_tokens", int64(e.outcome.CompletionTokens))
+	w.writeInteger("cached_tokens", int64(e.outcome.CachedTokens))
 	if e.outcome.Estimated {
 		w.writeBool("estimated", true)
 	}
@@ -182,6 +183,9 @@ func (w *lineWriter) writeDecision(e *event) {
 	w.writeBool("conforming", e.conforming)
 	if e.outsideShare {
 		w.writeBool("outside_share", true)
+	}
+	if e.size.IsFlex {
+		w.writeString("service_tier", "flex")
 	}
 	w.writeName("proposal")
 	if detail.proposal.Present {
@@ -222,6 +226,7 @@ func (w *lineWriter) writeOutcome(e *event) {
 	w.writeBool("billed", outcome.Billed)
 	w.writeInteger("prompt_tokens", int64(outcome.PromptTokens))
 	w.writeInteger("completion_tokens", int64(outcome.CompletionTokens))
+	w.writeInteger("cached_tokens", int64(outcome.CachedTokens))
 	w.writeDuration("latency_ms", w.entry.header.Time.Sub(e.arrival)-outcome.SkippedTime)
 	w.writeDuration("execution_ms", outcome.Execution)
 	if outcome.FirstToken > 0 {

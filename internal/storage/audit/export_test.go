@@ -149,7 +149,8 @@ func TestExportExplainsOneRequest(t *testing.T) {
 	require.JSONEq(
 		t,
 		`{"type":"outcome","time":"2027-01-15T08:00:00.200000Z",`+common+`"state":"completed","code":null,"worker":"worker-1",
-		"billed":true,"prompt_tokens":3,"completion_tokens":5,"latency_ms":101,"execution_ms":90,"cursor":"2.4:1:1"}`,
+		"billed":true,"prompt_tokens":3,"completion_tokens":5,"cached_tokens":0,
+		"latency_ms":101,"execution_ms":90,"cursor":"2.4:1:1"}`,
 		lines[2],
 	)
 	require.Equal(t, "/w==", gjson.Get(exportLines(t, log, audit.Query{RequestID: "\xff"})[0], "request_id_base64").Str)

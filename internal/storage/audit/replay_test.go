@@ -76,8 +76,8 @@ func TestReplayFindsEachViolation(t *testing.T) {
 		"is not of this shard": func(h *audittest.History) {
 			h.Shards[0].AppendEntry(now, gatewayRecord, newDecision(1, 2, protocol.BestEffort, "a", now))
 		},
-		"reservations of 101/s exceed": func(h *audittest.History) { changeReservations(h, now, 61, 40) },
-		"its workers have 0/s": func(h *audittest.History) {
+		"reservations of 101 requests/s exceed": func(h *audittest.History) { changeReservations(h, now, 61, 40) },
+		"its workers have 0 requests/s": func(h *audittest.History) {
 			h.AppendChange(&catalog.Change{Time: now, RemovedWorkers: []protocol.WorkerID{1}})
 		},
 		"differ from plans version 2": func(h *audittest.History) {

@@ -52,9 +52,11 @@ type Counts struct {
 	FloorUnknown uint64 `json:"floor_unknown"`
 	// Incomplete is set if a gateway's counts are missing, unconfirmed, have no model, or leave OutsideShareMissed open.
 	Incomplete bool `json:"incomplete"`
+	catalog.TokenCounts
 }
 
 func (c *Counts) add(other *Counts) {
+	c.TokenCounts.Add(other.TokenCounts)
 	c.Offered += other.Offered
 	c.Admitted += other.Admitted
 	c.Refused += other.Refused
@@ -80,9 +82,11 @@ func (c *Counts) add(other *Counts) {
 type ReportRow struct {
 	// Window is the first window of the interval.
 	Window protocol.Window `json:"window"`
-	// FloorRPS and ReservedRPS are the lowest values in the interval's reported windows.
-	FloorRPS    uint32 `json:"floor_rps"`
-	ReservedRPS uint32 `json:"reserved_rps"`
+	// The floors and reservations are the lowest values in the interval's reported windows.
+	FloorRPS       uint32 `json:"floor_rps"`
+	ReservedRPS    uint32 `json:"reserved_rps"`
+	FloorTokens    uint32 `json:"floor_tokens_per_second,omitzero"`
+	ReservedTokens uint32 `json:"reserved_tokens_per_second,omitzero"`
 	Counts
 }
 
@@ -228,11 +232,14 @@ func (b *reportBuilder) getRow(key windowKey) (contract catalog.Contract, row *R
 	key.window -= key.window % b.interval
 	row = b.rows[key]
 	if row == nil {
-		row = &ReportRow{Window: key.window, FloorRPS: contract.FloorRPS, ReservedRPS: contract.ReservedRPS}
+		row = &ReportRow{Window: key.window, FloorRPS: contract.FloorRPS, ReservedRPS: contract.ReservedRPS,
+			FloorTokens: contract.FloorTokens, ReservedTokens: contract.ReservedTokens}
 		b.rows[key] = row
 	}
 	row.FloorRPS = min(row.FloorRPS, contract.FloorRPS)
 	row.ReservedRPS = min(row.ReservedRPS, contract.ReservedRPS)
+	row.FloorTokens = min(row.FloorTokens, contract.FloorTokens)
+	row.ReservedTokens = min(row.ReservedTokens, contract.ReservedTokens)
 	return contract, row
 }
 
@@ -256,7 +263,7 @@ func (b *reportBuilder) visitEvent(next *event, source *entry) {
 	switch {
 	case state == nil:
 	case next.kind == eventAdmit:
-		state.addDecision(state.contract.Covers(next.size), next.class == protocol.Assured)
+		state.addOffered(1, state.contract.CountDecision(next.size, protocol.CodeNone, next.class))
 		state.row.Admitted++
 		if next.class == protocol.Assured {
 			state.row.Assured++
@@ -266,7 +273,7 @@ func (b *reportBuilder) visitEvent(next *event, source *entry) {
 			state.row.Conforming++
 		}
 	case next.kind == eventRefuse && cause != protocol.CodeRequestIDConflict && cause != protocol.CodeRequestIDExpired:
-		state.addDecision(state.contract.Covers(next.size), false)
+		state.addOffered(1, state.contract.CountDecision(next.size, cause, next.class))
 		state.row.Refused++
 	case next.kind == eventOutcome && next.class == protocol.Assured:
 		state.addOutcome(next, source.header.Time)
@@ -293,7 +300,7 @@ func (b *reportBuilder) addShed(shed *protocol.Shed, model protocol.ModelID) {
 	if state == nil {
 		return
 	}
-	offeredCount, floor := shed.GetCounts()
+	offeredCount, floor := state.contract.CountShed(shed)
 	if shed.Window < b.releasedBelow { // The state no longer has the window's admissions.
 		floor = protocol.FloorCounts{Unconfirmed: floor.Eligible + floor.Unconfirmed}
 	}
@@ -345,19 +352,8 @@ func (w *windowState) addLateShares(lateCount uint64) {
 	w.outsideShareOnTime -= outsideCount
 }
 
-func (w *windowState) addDecision(isEligible, isAssured bool) {
-	var added protocol.FloorCounts
-	if isEligible || isAssured {
-		added.Eligible = 1
-	}
-	if isAssured {
-		added.Assured = 1
-	}
-	w.addOffered(1, added)
-}
-
 func (w *windowState) addOffered(count uint64, added protocol.FloorCounts) {
-	previous, floorRPS := w.floor, w.contract.FloorRPS
+	previous, floorRPS := w.floor, w.contract.GetInFloorLimit()
 	w.floor.Add(added)
 	w.row.Offered += count
 	w.row.FloorMissed += w.floor.GetMissedCount(floorRPS) - previous.GetMissedCount(floorRPS)
@@ -367,6 +363,7 @@ func (w *windowState) addOffered(count uint64, added protocol.FloorCounts) {
 func (w *windowState) addOutcome(next *event, now protocol.Time) {
 	timeliness := next.outcome.GetTimeliness(next.outcome.GetLatency(next.arrival, now), w.contract.Deadline)
 	w.row.Open--
+	w.row.TokenCounts.Add(w.contract.CountTokens(next.size, &next.outcome))
 	switch timeliness {
 	case protocol.OnTime:
 		w.row.OnTime++

@@ -12,6 +12,7 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/audit"
 	"github.com/floorguard/floorguard/internal/storage/audit/audittest"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/record"
 )
 
@@ -111,6 +112,7 @@ func TestReportCountsOneWindow(t *testing.T) {
 		Conforming:       4,
 		ConformingOnTime: 2,
 		ConformingMissed: 2,
+		TokenCounts:      catalog.TokenCounts{PromptTokens: 9, CompletionTokens: 15},
 	}
 	require.Equal(t, []audit.ContractReport{
 		{
@@ -261,6 +263,7 @@ func TestReportSeparatesTicketsOutsideTheSlotShare(t *testing.T) {
 	expected := audit.Counts{
 		Offered: 4, Admitted: 4, Assured: 4, OnTime: 1, Late: 2, Failed: 1, Incomplete: true,
 		Conforming: 4, ConformingOnTime: 1, ConformingMissed: 3, OutsideShare: 1, OutsideShareMissed: 1,
+		TokenCounts: catalog.TokenCounts{PromptTokens: 6, CompletionTokens: 10},
 	}
 	require.Equal(t, expected, computeTotals(t, history), "only a prediction may have made ticket 2 borrowed")
 	setEntryVersions(shard, 6)

@@ -17,12 +17,11 @@ import (
 // shards' plans is no evidence that they were in use at once.
 const maxClockSkew = 500 * time.Millisecond
 
-// rates holds requests per second by model.
-type rates map[protocol.ModelID]uint64
+type rates catalog.ModelRates
 
 func (r rates) raiseTo(other rates) {
 	for model, rate := range other {
-		r[model] = max(r[model], rate)
+		r[model] = r[model].Max(rate)
 	}
 }
 
@@ -61,18 +60,18 @@ func (r *replayer) checkControl() planVersions {
 		capacity := rates{}
 		for index := range current.Workers {
 			if worker := &current.Workers[index]; worker.CountsAsCapacity() {
-				capacity[worker.ModelID] += uint64(worker.CapacityRPS)
+				capacity[worker.ModelID] = capacity[worker.ModelID].Add(worker.GetCapacity())
 			}
 		}
 		latest.capacity.raiseTo(capacity)
 		for _, model := range current.Models {
-			if model.LiveCapacityRPS != capacity[model.ID] {
+			if model.GetCapacity() != capacity[model.ID] {
 				r.reportViolation(
 					protocol.ControlGroup,
-					"entry %d: model %q states a live capacity of %d/s, but its workers have %d/s",
+					"entry %d: model %q states a live capacity of %v, but its workers have %v",
 					change.index,
 					model.Name,
-					model.LiveCapacityRPS,
+					model.GetCapacity(),
 					capacity[model.ID],
 				)
 			}
@@ -87,14 +86,14 @@ func (r *replayer) checkControl() planVersions {
 }
 
 func (r *replayer) checkCapacity(contracts []catalog.Contract, capacity rates) error {
-	reserved := rates{}
+	reserved := catalog.ModelRates{}
 	for _, contract := range contracts {
-		reserved[contract.Model] += uint64(contract.ReservedRPS)
+		reserved.Add(contract.Model, contract.GetReservation())
 	}
 	for _, model := range slices.Sorted(maps.Keys(reserved)) {
-		if reserved[model] > capacity[model] {
+		if !reserved[model].Fits(capacity[model]) {
 			return fmt.Errorf(
-				"reservations of %d/s exceed the live capacity of model %q, %d/s",
+				"reservations of %v exceed the live capacity of model %q, %v",
 				reserved[model],
 				r.log.control.getModelName(model),
 				capacity[model],
@@ -119,7 +118,7 @@ func (v *planVersion) selectContracts(
 // removeSharedContracts keeps the lower reservation of a contract that both shards of a move have. Only one uses it.
 func removeSharedContracts(contracts []catalog.Contract) []catalog.Contract {
 	slices.SortFunc(contracts, func(a, b catalog.Contract) int {
-		return cmp.Or(catalog.CompareContracts(a, b), cmp.Compare(a.ReservedRPS, b.ReservedRPS))
+		return cmp.Or(catalog.CompareContracts(a, b), cmp.Compare(a.GetReservedRate(), b.GetReservedRate()))
 	})
 	return slices.CompactFunc(contracts, func(a, b catalog.Contract) bool { return catalog.CompareContracts(a, b) == 0 })
 }

@@ -23,7 +23,7 @@ type Table struct {
 // GetTable returns one row for each tenant, model and class, and an empty row for a tenant without a bill.
 func (u *Usage) GetTable() Table {
 	columns := []string{"tenant", "model", "class", "billed_requests", "prompt_tokens", "completion_tokens", "final",
-		"estimated_requests", "credited_requests"}
+		"estimated_requests", "credited_requests", "cached_tokens"}
 	return Table{columns, func(yield func([]any) bool) {
 		for _, tenant := range u.Tenants {
 			rows := tenant.Rows
@@ -32,7 +32,7 @@ func (u *Usage) GetTable() Table {
 			}
 			for _, row := range rows {
 				cells := []any{tenant.Name, row.Model, row.Class, row.BilledRequests, row.PromptTokens, row.CompletionTokens,
-					u.Final, row.EstimatedRequests, row.CreditedRequests}
+					u.Final, row.EstimatedRequests, row.CreditedRequests, row.CachedTokens}
 				if !yield(cells) {
 					return
 				}
@@ -87,34 +87,32 @@ func (r *Replay) GetTable() Table {
 
 var countColumns = []string{"offered", "admitted", "refused", "shed", "assured", "floor_missed",
 	"on_time", "late", "failed", "cancelled", "open", "conforming", "conforming_on_time", "incomplete",
-	"conforming_missed", "outside_share", "outside_share_missed", "unconfirmed", "floor_unknown"}
+	"conforming_missed", "outside_share", "outside_share_missed", "unconfirmed", "floor_unknown",
+	"prompt_tokens", "cached_tokens", "completion_tokens", "weighted_tokens", "rated_streams", "slow_streams"}
 
 func (c *Counts) appendCells(cells ...any) []any {
 	return append(cells, c.Offered, c.Admitted, c.Refused, c.Shed, c.Assured, c.FloorMissed,
 		c.OnTime, c.Late, c.Failed, c.Cancelled, c.Open, c.Conforming, c.ConformingOnTime, c.Incomplete,
-		c.ConformingMissed, c.OutsideShare, c.OutsideShareMissed, c.Unconfirmed, c.FloorUnknown)
+		c.ConformingMissed, c.OutsideShare, c.OutsideShareMissed, c.Unconfirmed, c.FloorUnknown,
+		c.PromptTokens, c.CachedTokens, c.CompletionTokens, strconv.FormatFloat(c.WeightedTokens, 'f', -1, 64),
+		c.RatedStreams, c.SlowStreams)
 }
 
 // GetTable returns one row for each contract and interval.
 func (r *Report) GetTable() Table {
-	return Table{append([]string{"tenant", "model", "time", "floor_rps", "reserved_rps"}, countColumns...),
-		func(yield func([]any) bool) {
-			for _, contract := range r.Contracts {
-				for _, row := range contract.Windows {
-					if !yield(
-						row.appendCells(
-							contract.Tenant,
-							contract.Model,
-							row.Window.Start().UTC().Format(time.RFC3339),
-							row.FloorRPS,
-							row.ReservedRPS,
-						),
-					) {
-						return
-					}
+	columns := slices.Concat([]string{"tenant", "model", "time", "floor_rps", "reserved_rps"}, countColumns,
+		[]string{"floor_tokens_per_second", "reserved_tokens_per_second"})
+	return Table{columns, func(yield func([]any) bool) {
+		for _, contract := range r.Contracts {
+			for _, row := range contract.Windows {
+				start := row.Window.Start().UTC().Format(time.RFC3339)
+				cells := row.appendCells(contract.Tenant, contract.Model, start, row.FloorRPS, row.ReservedRPS)
+				if !yield(append(cells, row.FloorTokens, row.ReservedTokens)) {
+					return
 				}
 			}
-		}}
+		}
+	}}
 }
 
 // GetTotalsTable returns one row for each contract.

@@ -25,12 +25,15 @@ type Totals struct {
 	// EstimatedRequests is the part of BilledRequests whose token counts are lower bounds.
 	EstimatedRequests int64 `json:"estimated_requests,omitzero"`
 	CreditedRequests  int64 `json:"credited_requests"`
+	// CachedTokens is a part of PromptTokens.
+	CachedTokens int64 `json:"cached_tokens"`
 }
 
 func (t *Totals) add(other Totals) {
 	t.BilledRequests += other.BilledRequests
 	t.PromptTokens += other.PromptTokens
 	t.CompletionTokens += other.CompletionTokens
+	t.CachedTokens += other.CachedTokens
 	t.EstimatedRequests += other.EstimatedRequests
 	t.CreditedRequests += other.CreditedRequests
 }
@@ -38,7 +41,7 @@ func (t *Totals) add(other Totals) {
 // convertUsage reads each field of sum as two's complement, which it is after a Reverse without its Add.
 func convertUsage(sum *protocol.Usage) Totals {
 	return Totals{int64(sum.Requests), int64(sum.PromptTokens), int64(sum.CompletionTokens),
-		int64(sum.EstimatedRequests), int64(sum.CreditedRequests)}
+		int64(sum.EstimatedRequests), int64(sum.CreditedRequests), int64(sum.CachedTokens)}
 }
 
 // Period is the range of a query. A missing bound is nil.

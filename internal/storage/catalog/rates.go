@@ -149,9 +149,17 @@ func (m *Model) GetCapacity() Rates { return Rates{m.LiveCapacityRPS, m.LiveCapa
 // GetFloorSum returns the sum of the floors of the current plan.
 func (m *Model) GetFloorSum() Rates { return Rates{m.FloorSumRPS, m.FloorSumTokens} }
 
-// GetShortfallRPS returns how far live capacity is below the sum of floors, with token floors converted to requests.
+// GetFloorSumRPS returns the sum of floors, with token floors converted to requests.
+func (m *Model) GetFloorSumRPS() uint64 { return m.GetFloorSum().ConvertToRPS(m.GetCapacity()) }
+
+// GetReservedSumRPS is GetFloorSumRPS for the reservations.
+func (m *Model) GetReservedSumRPS() uint64 {
+	return Rates{m.ReservedRPS, m.ReservedTokens}.ConvertToRPS(m.GetCapacity())
+}
+
+// GetShortfallRPS returns how far live capacity is below GetFloorSumRPS.
 func (m *Model) GetShortfallRPS() uint64 {
-	return max(m.GetFloorSum().ConvertToRPS(m.GetCapacity()), m.LiveCapacityRPS) - m.LiveCapacityRPS
+	return max(m.GetFloorSumRPS(), m.LiveCapacityRPS) - m.LiveCapacityRPS
 }
 
 // EstimateRPS returns the request rate of floor, if requests are as large as the workers' two declared capacities

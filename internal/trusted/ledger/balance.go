@@ -49,8 +49,11 @@ func (l *Ledger) getBalance(account uint32, contract *catalog.Contract, redirect
 	}
 	l.chargeBalance(account, &balance, min(balance.LastWindow, now), 0, 0)
 	if total > balance.Inherited {
-		_, reserved, _ := contract.GetCostLimits() // The windows since an idle tenant's last outcome have paid for it.
-		rest := max(total-balance.Inherited-reserved*min(max(int64(now-former.SettledAt-1), 0), maxGainWindows), 0)
+		_, reserved, burst := contract.GetCostLimits()
+		rest := total - balance.Inherited
+		if balance.GetWindow(now).Carry+reserved > burst { // An idle tenant's gains since the outcome have paid for it.
+			rest = max(rest-reserved*min(max(int64(now-former.SettledAt-1), 0), maxGainWindows), 0)
+		}
 		balance.Inherited, balance.SettledAt = total, max(balance.SettledAt, former.SettledAt)
 		l.chargeBalance(account, &balance, now, rest, rest)
 	}

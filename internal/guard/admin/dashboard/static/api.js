@@ -7,6 +7,7 @@
 /** @typedef {Counts & {mean_latency_ms?: number, max_latency_ms?: number, incomplete: boolean}} MinuteCounts */
 /**
  * @typedef {{tenant: string, model: string, shard: number, floor_rps: number, reserved_rps: number, deadline_ms: number,
+ *   floor_tokens_per_second?: number,
  *   state: string, reason?: string, problem?: string, warning?: string, last_window: Counts | null,
  *   last_minute: MinuteCounts | null}} Contract
  */

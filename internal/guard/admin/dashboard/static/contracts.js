@@ -2,7 +2,7 @@
 
 import { createSparkline, renderChart } from "./chart.js";
 import { createBadge, createHtml, createTable, formatCount, formatNumber, getElement, getInput } from "./dom.js";
-import { getContractKey } from "./history.js";
+import { getContractKey, getFloor } from "./history.js";
 
 /** @import {Contract, Counts} from "./api.js" */
 /** @import {History, Point} from "./history.js" */
@@ -37,7 +37,7 @@ const ORDERS = {
     orderByCount("deadline_missed")(a, b) ||
     Number(b.state === "shortfall") - Number(a.state === "shortfall") ||
     Number(Boolean(b.warning)) - Number(Boolean(a.warning)) ||
-    b.floor_rps - a.floor_rps,
+    getFloor(b) - getFloor(a),
   offered: orderByCount("offered"),
   name: (a, b) => nameCollator.compare(a.tenant, b.tenant),
 };
@@ -52,8 +52,21 @@ function listTrafficSeries(getPoints, seconds) {
     { label: "Offered", color: "amber", points: getPoints("offered", seconds) },
     { label: "Admitted", color: "green", points: admitted },
     { label: "Assured", color: "blue", points: assured },
-    { label: "Floor", color: "ink", points: getPoints("floor", seconds), isLimit: true },
   ];
+}
+
+/** @param {GetPoints} getPoints @param {number} [seconds] */
+function listLimitSeries(getPoints, seconds) {
+  const [floors, reserved] = [getPoints("floor", seconds), getPoints("reserved", seconds)];
+  const limits = [{ label: "Floor", color: "ink", points: floors, isLimit: true }];
+  const isShort = reserved.some(([, value], index) => value < (floors[index]?.[1] ?? 0));
+  return isShort ? [...limits, { label: "Reserved", color: "red", points: reserved, isLimit: true }] : limits;
+}
+
+/** @param {GetPoints} getPoints @param {number} [seconds] */
+function listWeightedSeries(getPoints, seconds) {
+  const weighted = { label: "Weighted", color: "green", points: getPoints("weightedTokens", seconds) };
+  return [weighted, ...listLimitSeries(getPoints, seconds)];
 }
 
 /** @param {Contract} contract */
@@ -66,7 +79,10 @@ function createStateBadge({ state, reason, problem, warning }) {
 /** @param {Contract} contract @param {History} history */
 function listCells(contract, history) {
   const { last_window: window, last_minute: minute } = contract;
-  const series = listTrafficSeries(history.getContractSeries(contract), SPARKLINE_SECONDS);
+  const getPoints = history.getContractSeries(contract);
+  const series = contract.floor_tokens_per_second
+    ? listWeightedSeries(getPoints, SPARKLINE_SECONDS)
+    : [...listTrafficSeries(getPoints, SPARKLINE_SECONDS), ...listLimitSeries(getPoints, SPARKLINE_SECONDS)];
   const createMissCount = (count = Number.NaN) =>
     createHtml("span", { class: count ? "alarm" : "muted" }, formatCount(count, minute?.incomplete ?? false));
   return [
@@ -78,13 +94,13 @@ function listCells(contract, history) {
     createHtml("span", { class: "name", title: contract.model }, contract.model),
     createStateBadge(contract),
     createSparkline(
-      series.filter(({ label }) => label !== "Assured"),
+      series.filter(({ label }) => label !== "Assured" && label !== "Reserved"),
       history.lastWindow - SPARKLINE_SECONDS + 1,
       history.lastWindow,
     ),
     formatCount(window ? window.offered : Number.NaN, minute?.incomplete ?? false),
     formatNumber(window ? window.assured + window.best_effort : Number.NaN),
-    formatNumber(contract.floor_rps),
+    formatNumber(getFloor(contract)) + (contract.floor_tokens_per_second ? " tok" : ""),
     formatNumber(minute?.mean_latency_ms ?? Number.NaN),
     createMissCount(minute?.floor_missed),
     createMissCount(minute?.deadline_missed),
@@ -96,12 +112,16 @@ function renderDetails(contract, history) {
   getElement("contract-title").textContent = contract ? `${contract.tenant} / ${contract.model}` : "No contract";
   /** @type {GetPoints} */
   const getPoints = contract ? history.getContractSeries(contract) : () => [];
-  const traffic = listTrafficSeries(getPoints);
-  const floors = getPoints("floor");
-  if (getPoints("reserved").some(([, value], index) => value < (floors[index]?.[1] ?? 0))) {
-    traffic.push({ label: "Reserved", color: "red", points: getPoints("reserved"), isLimit: true });
-  }
+  const isTokenFloor = Boolean(contract?.floor_tokens_per_second);
+  const traffic = [...listTrafficSeries(getPoints), ...(isTokenFloor ? [] : listLimitSeries(getPoints))];
   renderChart("contract-traffic-chart", traffic, history.lastWindow);
+  const tokens = [
+    { label: "Prompt", color: "amber", points: getPoints("promptTokens") },
+    { label: "Cached", color: "violet", points: getPoints("cachedTokens") },
+    { label: "Output", color: "blue", points: getPoints("completionTokens") },
+    ...(isTokenFloor ? listWeightedSeries(getPoints) : []),
+  ];
+  renderChart("contract-token-chart", tokens, history.lastWindow);
   /** @returns {Point[]} only the windows in which a request ended, in ms. */
   const listLatencies = (/** @type {"meanLatency" | "maxLatency" | "deadline"} */ field) =>
     getPoints(field).flatMap(([time, microseconds]) => (microseconds > 0 ? [[time, microseconds / 1000]] : []));

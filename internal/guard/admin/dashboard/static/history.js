@@ -18,6 +18,10 @@ const FIELDS = /** @type {const} */ ([
   "ended",
   "deadline",
   "isInexact",
+  "promptTokens",
+  "cachedTokens",
+  "completionTokens",
+  "weightedTokens",
 ]);
 
 /** @typedef {[time: number, value: number]} Point */
@@ -26,6 +30,11 @@ const FIELDS = /** @type {const} */ ([
 /** @param {{tenant: string, model: string}} contract */
 export function getContractKey(contract) {
   return JSON.stringify([contract.tenant, contract.model]);
+}
+
+/** @param {Contract} contract @returns {number} the floor in the contract's unit. */
+export function getFloor(contract) {
+  return contract.floor_tokens_per_second ?? contract.floor_rps;
 }
 
 /** @param {number[]} values */
@@ -153,7 +162,7 @@ export class History {
         rows.set(window, other ? mergeRows(other, row) : row);
       }
     }
-    const emptyRow = [0, 0, 0, 0, 0, 0, 0, contract.floor_rps, Number.NaN];
+    const emptyRow = [0, 0, 0, 0, 0, 0, 0, getFloor(contract), Number.NaN, 0, 0, 0, 0, 0, 0, 0];
     /** @param {number} window @param {typeof FIELDS[number]} field */
     const getValue = (window, field) => {
       const isGap = !shard || shard.gaps.some(([first, last]) => first <= window && window <= last);
