@@ -1,192 +1,171 @@
 package lifecycle
 
 import (
-	"math"
 	"slices"
 	"time"
-
-	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
-// A session may have as many unacknowledged attempts and queries as the leader's ShardReply.Credit, plus those that
-// were acknowledged in the last horizon. By Little's law, that lets the rate grow while a round trip is shorter than
-// the horizon, and makes it fall while it is longer, whether the queue is in the gateway, the network, the leader or
-// the log.
-// The excess waits in the gateway, where it delays no in-floor request and no outcome, and expires at no cost.
-// The horizon is the target delay, or more if even a round trip without a queue needs it.
-// journal/credit-and-weights.md has the measurements.
+// A session may have ShardReply.Credit unacknowledged attempts besides those that the floor gates pass. The excess
+// waits in the gateway, where it delays no in-floor request and no outcome, and expires at no cost. The gateway
+// reports its round trip and its demand, and the leader sets the credit (guard/shard/credit.go).
 
 const (
-	// horizonPerBaseline lets the rate double in each round trip with distant guards or a slow disk.
-	horizonPerBaseline = 2
-	// baselineRiseDivisor limits the rise of sendCredit.baseline to 5 ms a second, so that it cannot follow a queue.
-	baselineRiseDivisor = 200
-	// lookupsPerCredit key lookups, which need no record, learner call or scheduling, count as one attempt.
-	lookupsPerCredit = 8
-	// Every trialWindowCount windows, a session whose credit falls tries a horizon of trialGain round trips.
-	trialWindowCount = 4
-	trialGain        = 1.25
+	// lookupsPerCredit lookups, which need no record, learner call or scheduling, cost as much as one attempt.
+	lookupsPerCredit = 4
+	// minLookupLimit lookups may be unacknowledged under any credit.
+	minLookupLimit = 4
+	// In one of bestEffortTurnInterval batches, best-effort attempts precede those that gates hold, which may be an
+	// endless flood of duplicates.
+	bestEffortTurnInterval = 4
 )
 
 // sendCredit has a session's unacknowledged batches, and limits the requests in them.
 type sendCredit struct {
 	batches []unacknowledgedBatch
-	// The counts are the sums over batches.
-	requestCount, bestEffortCount, lookupCount int
-	// offered is the last ShardReply.Credit, and granted the part of it that this gateway's own congestion leaves.
-	offered, granted int
-	// earned is the count of acknowledged requests, decayed over the horizon until the uptime earnedAt.
-	earned   float64
-	earnedAt time.Duration
-	// baseline is the shortest round trip of a batch with requests. It rises only while nothing waits for credit.
-	baseline time.Duration
-	// trialHorizon is 0, or the horizon of a trial that no round trip has exceeded. trialPeriod numbers the last trial.
-	trialHorizon time.Duration
-	trialPeriod  protocol.Window
-	// limitsInFloor holds from a reply without credit until no in-floor attempt waits.
-	limitsInFloor bool
+	used    creditUse // the sum over batches
+	// granted is the part of the last ShardReply.Credit that this gateway's packet loss leaves.
+	granted int
+	// delay is the round trip of the oldest batch that the last reply acknowledged, or 0 if that needed no commit.
+	delay time.Duration
 }
+
+// creditUse counts the requests that need credit.
+type creditUse struct{ attemptCount, lookupCount int }
 
 type unacknowledgedBatch struct {
 	monotonicSentAt time.Duration
 	settlementCount int
 	sentAt          time.Duration // in uptime
-	// requestCount includes bestEffortCount, and not lookupCount.
-	requestCount, bestEffortCount, lookupCount int
+	used            creditUse
+	hasRequests     bool
 }
 
-// clearBatches keeps the credit, so that a new leader starts at the previous rate.
-func (c *sendCredit) clearBatches() {
-	c.batches = c.batches[:0]
-	c.requestCount = 0
-	c.bestEffortCount = 0
-	c.lookupCount = 0
-}
+// reset starts an epoch, which has no credit before its first reply.
+func (c *sendCredit) reset() { *c = sendCredit{batches: c.batches[:0], granted: c.granted} }
 
 func (c *sendCredit) addBatch(batch unacknowledgedBatch) {
 	c.batches = append(c.batches, batch)
-	c.requestCount += batch.requestCount
-	c.bestEffortCount += batch.bestEffortCount
-	c.lookupCount += batch.lookupCount
+	c.used.attemptCount += batch.used.attemptCount
+	c.used.lookupCount += batch.used.lookupCount
 }
 
-func (c *sendCredit) getLimit() int { return max(c.granted, protocol.MinCredit) + int(c.earned) }
-
-// getInFloorRoom returns how many more in-floor attempts and queries may be sent.
-func (c *sendCredit) getInFloorRoom() int {
-	if !c.limitsInFloor {
-		return math.MaxInt
-	}
-	return max(c.getLimit()-c.requestCount, 0)
-}
-
-// getBestEffortRoom returns how many best-effort requests may follow inFloorCount others in the next batch.
-// The granted part is theirs alone, so a slow commit does not stop them all.
-func (c *sendCredit) getBestEffortRoom(inFloorCount int) int {
-	return max(c.getLimit()-c.requestCount-inFloorCount, c.granted-c.bestEffortCount, 0)
-}
-
-// getLookupRoom returns how many more key lookups may be sent. A keyed request is shed only after its lookup, so
-// lookups must not wait for the credit whose lack sheds them.
-func (c *sendCredit) getLookupRoom() int { return max(c.getLookupLimit()-c.lookupCount, 0) }
-
-func (c *sendCredit) getLookupLimit() int {
-	return lookupsPerCredit * max(c.offered, protocol.MinCredit)
-}
-
-// acknowledgeBatches removes the oldest count batches, at least one, and adds their requests to the credit.
-func (c *sendCredit) acknowledgeBatches(count int, uptime, horizon time.Duration) {
-	elapsed := uptime - max(c.earnedAt, c.batches[0].sentAt)
+// acknowledgeBatches removes the oldest count batches, at least one.
+func (c *sendCredit) acknowledgeBatches(count int, uptime time.Duration) {
+	c.delay = 0
 	for _, batch := range c.batches[:count] {
-		c.earned += float64(batch.requestCount)
-		c.requestCount -= batch.requestCount
-		c.bestEffortCount -= batch.bestEffortCount
-		c.lookupCount -= batch.lookupCount
+		if batch.hasRequests {
+			c.delay = max(c.delay, uptime-batch.sentAt)
+		}
+		c.used.attemptCount -= batch.used.attemptCount
+		c.used.lookupCount -= batch.used.lookupCount
 	}
-	c.earned *= float64(horizon) / float64(horizon+elapsed)
-	c.earnedAt = uptime
 	c.batches = slices.Delete(c.batches, 0, count)
 }
 
-// updateBaseline takes the round trip of the newest batch that a reply acknowledges.
-func (c *sendCredit) updateBaseline(batch unacknowledgedBatch, uptime time.Duration, isLimiting bool) {
-	roundTrip := uptime - batch.sentAt
-	switch {
-	case batch.requestCount == 0: // It may have needed no commit.
-	case c.baseline == 0 || roundTrip < c.baseline:
-		c.baseline = roundTrip
-	case !isLimiting:
-		c.baseline = min(c.baseline+(uptime-c.earnedAt)/baselineRiseDivisor, roundTrip)
-	}
+// getAttemptRoom returns how many more attempts the credit allows.
+func (c *sendCredit) getAttemptRoom() int { return max(c.granted-c.used.attemptCount, 0) }
+
+// getLookupRoom returns how many more lookups may follow attemptCount attempts in the next batch.
+func (c *sendCredit) getLookupRoom(attemptCount int) int {
+	return max(c.getLookupLimit(attemptCount)-c.used.lookupCount, 0)
 }
 
-// updateCredit takes a reply that acknowledges batchCount more batches.
-func (m *Machine) updateCredit(s *session, granted, batchCount int) {
-	credit := &s.credit
-	credit.offered = granted
-	credit.granted = m.scaleByCongestion(s, granted)
-	credit.limitsInFloor = granted == 0 || credit.limitsInFloor && len(s.pending.inFloor) > 0
-	if batchCount == 0 {
-		return
-	}
-	credit.updateBaseline(credit.batches[batchCount-1], m.uptime, s.isWaitingForCredit())
-	m.updateTrial(s)
-	horizon := m.getHorizon(s)
-	if credit.limitsInFloor && granted > 0 { // The leader has room again, so the rate must grow at any round trip.
-		horizon += s.lastRoundTrip
-	}
-	credit.acknowledgeBatches(batchCount, m.uptime, horizon)
+// getLookupLimit returns the credit that the attempts leave, plus a part for lookups alone: a keyed request is shed
+// only after its lookup, so lookups must not wait for the credit whose lack sheds them.
+func (c *sendCredit) getLookupLimit(attemptCount int) int {
+	return max(c.granted, minLookupLimit) + lookupsPerCredit*max(c.getAttemptRoom()-attemptCount, 0)
 }
 
-// updateTrial tells a commit that has become slower from a queue. Under a longer horizon, a queue grows past that and
-// ends the trial. All gateways try at the same cluster time, or each would start from the queue of the previous one.
-func (m *Machine) updateTrial(s *session) {
-	credit := &s.credit
-	credit.trialHorizon = min(credit.trialHorizon, horizonPerBaseline*s.roundTrip)
-	if s.roundTrip > credit.trialHorizon {
-		credit.trialHorizon = 0
+// getDelay returns ShardRequest.QueueDelay.
+func (c *sendCredit) getDelay(uptime time.Duration) time.Duration {
+	if c.delay == 0 || len(c.batches) == 0 {
+		return c.delay
 	}
-	period := m.clock.Now(m.now).Window() / trialWindowCount
-	if period != credit.trialPeriod && s.roundTrip > m.getHorizon(s) && !credit.limitsInFloor {
-		credit.trialHorizon = time.Duration(trialGain * float64(s.roundTrip))
+	return max(c.delay, uptime-c.batches[0].sentAt)
+}
+
+// getDemand returns ShardRequest.Demand for a batch that uses added. What waits counts for at most the present
+// credit, so a gateway that withholds a part of its credit does not get that back.
+func (s *session) getDemand(added creditUse) uint32 {
+	used, pending := &s.credit.used, &s.pending
+	usedCount := used.attemptCount + added.attemptCount + (used.lookupCount+added.lookupCount)/lookupsPerCredit
+	waitingCount := len(pending.bestEffort) + s.holdingGates.countRequests() +
+		(len(pending.lookups)+len(pending.queries))/lookupsPerCredit
+	return uint32(usedCount + min(waitingCount, s.credit.granted+1))
+}
+
+// hasCreditedItems reports whether the credit lets the session send a waiting request.
+func (s *session) hasCreditedItems() bool {
+	pending := &s.pending
+	if len(pending.queries) > 0 && s.credit.getLookupRoom(0) > 0 {
+		return true
 	}
-	credit.trialPeriod = period
-}
-
-func (m *Machine) getHorizon(s *session) time.Duration {
-	horizon := max(scaleByWeight(s, m.targetDelay), horizonPerBaseline*s.credit.baseline) + s.retryInterval
-	return scaleByLoss(&m.loss, max(horizon, s.credit.trialHorizon))
-}
-
-// scaleByWeight returns the part of a grant or a target delay that a gateway gets while it is slower than the others.
-// Its best-effort requests compete with its in-floor ones for the machine, at rates that the whole grant would allow.
-func scaleByWeight[T int | time.Duration](s *session, value T) T {
-	if !s.isGatewaySlow() {
-		return value
-	}
-	return value * T(s.weight) / protocol.MaxWeight
-}
-
-// scaleByCongestion applies both signs that this gateway, and not the leader, is the bottleneck.
-func (m *Machine) scaleByCongestion(s *session, count int) int {
-	return scaleByLoss(&m.loss, scaleByWeight(s, count))
-}
-
-// isCreditFalling reports whether the last round trip, or one that has not ended, exceeds the horizon.
-func (m *Machine) isCreditFalling(s *session) bool {
-	horizon := m.getHorizon(s)
-	return s.lastRoundTrip > horizon || len(s.credit.batches) > 0 && m.uptime-s.credit.batches[0].sentAt > horizon
+	return !s.isStalled() && (len(pending.lookups) > 0 && s.credit.getLookupRoom(0) > 0 ||
+		len(pending.bestEffort)+len(s.holdingGates) > 0 && s.credit.getAttemptRoom() > 0)
 }
 
 func (s *session) isWaitingForCredit() bool {
-	return s.credit.limitsInFloor || s.credit.getBestEffortRoom(0) < len(s.pending.bestEffort)
+	return s.credit.getAttemptRoom() < len(s.pending.bestEffort)
+}
+
+// addRequestsToBatch moves up to *room waiting requests to m.batch, in order of priority.
+func (m *Machine) addRequestsToBatch(s *session, room *int) (used creditUse) {
+	batch, pending := &m.batch, &s.pending
+	batch.Attempts, batch.Queries = batch.Attempts[:0], batch.Queries[:0]
+	attemptRoom := 0
+	if !s.isStalled() {
+		attemptRoom = min(s.credit.getAttemptRoom(), *room)
+	}
+	heldRoom := attemptRoom
+	if s.sentCount%bestEffortTurnInterval == 0 {
+		heldRoom -= len(pending.bestEffort)
+	}
+	used.attemptCount = s.holdingGates.releaseInTurn(heldRoom, m.restateRequest)
+	if !m.isRouteSilent(s) {
+		m.addListToBatch(s, &pending.inFloor, *room, room)
+	}
+	used.attemptCount += m.addListToBatch(s, &pending.bestEffort, attemptRoom-used.attemptCount, room)
+
+	// Each kind of lookup leaves the other half of the room, if that has any waiting.
+	lookupRoom := min(s.credit.getLookupRoom(used.attemptCount), *room)
+	if !s.isStalled() {
+		keyLookupRoom := max(lookupRoom-len(pending.queries), (lookupRoom+int(s.sentCount%2))/2)
+		used.lookupCount = m.addListToBatch(s, &pending.lookups, keyLookupRoom, room)
+	}
+	lookupRoom -= used.lookupCount
+	queries := takeItems(&pending.queries, &lookupRoom)
+	batch.Queries = append(batch.Queries, queries...)
+	used.lookupCount += len(queries)
+	*room -= len(queries)
+	return used
+}
+
+// addListToBatch moves up to maxCount requests from list to m.batch, subtracts their count from *room, and returns it.
+func (m *Machine) addListToBatch(s *session, list *[]*Request, maxCount int, room *int) int {
+	m.dropUnsendableAttempts(s, list)
+	maxCount = min(maxCount, *room)
+	requests := takeItems(list, &maxCount)
+	for _, request := range requests {
+		switch {
+		case request.phase != phaseUndecided || request.session != s: // A replica may have redirected it.
+		case request.lookup == lookupPending:
+			m.batch.Queries = append(m.batch.Queries, request.newKeyQuery())
+		default:
+			m.batch.Attempts = append(m.batch.Attempts, request.Attempt)
+			request.Attempt.Resent = true
+			request.Timing.recordAttemptSent(m.now)
+		}
+	}
+	clear(requests)
+	*room -= len(requests)
+	return len(requests)
 }
 
 // dropUnsendableAttempts removes the attempts at the front of list that have ended and, while the list
 // waits for credit, those that would time out before their answers.
 func (m *Machine) dropUnsendableAttempts(s *session, list *[]*Request) {
 	margin := min(2*s.roundTrip, m.config.DecisionTimeout/4)
-	isLimited := s.credit.limitsInFloor || list == &s.pending.bestEffort && s.isWaitingForCredit()
+	isLimited := list == &s.pending.bestEffort && s.isWaitingForCredit()
 	for len(*list) > 0 {
 		request := (*list)[0]
 		if request.phase == phaseUndecided && (!isLimited || request.deadline-m.now > margin) {

@@ -48,7 +48,6 @@ func TestSessionIsNotSynchronizedWhileAResentAttemptWaitsForCredit(t *testing.T)
 	}
 	h.runFor(200 * time.Millisecond)
 	require.Len(t, h.takeItems().Attempts, attemptCount)
-	h.sessions[0].credit.earned = 0 // The resent attempts then exceed the credit.
 	h.openSession(h.sessions[0], h.sessions[0].route)
 	h.runFor(time.Millisecond)
 	h.silentShards[0] = true

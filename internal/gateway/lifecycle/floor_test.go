@@ -78,11 +78,11 @@ func TestKeyedFloodHasBoundedLookupsAndLeavesRoom(t *testing.T) {
 	require.Len(t, h.finished, maxQuota-maxQuota/2)
 }
 
-// A leader with hundreds of gateways grants protocol.MinCredit, so the flood exceeds the rate of lookups.
+// A leader with hundreds of gateways grants little credit, so the flood exceeds the rate of lookups.
 func TestKeyedFloodOnADistantGatewayMakesNoLookupTimeOut(t *testing.T) {
 	const roundTrip, floodPerMillisecond = 40 * time.Millisecond, 5
 	b := newBottleneck(t)
-	b.headers[0].Credit = protocol.MinCredit
+	b.maxCredit = 8
 	var otherRequests []*Request
 	submitOverBudget := func(tenant protocol.TenantID) *Request {
 		request := newRequest(tenant)
@@ -166,6 +166,7 @@ func TestGatewayThatCannotReceiveStopsUsingTheFloor(t *testing.T) {
 
 func TestSlowLeaderDelaysNoInFloorAttempt(t *testing.T) {
 	h := newHarness(t, 1, RouteAuto)
+	h.setContract(200, 100)
 	h.silentShards[0] = true
 	for range 100 {
 		request := h.submit(newRequest(assuredTenant))

@@ -30,7 +30,8 @@ func (r *Request) IsKeyUnchecked() bool {
 // startKeyLookup makes a request that would be shed a lookup, and reports whether it did.
 func (m *Machine) startKeyLookup(request *Request) bool {
 	s := request.session
-	if request.Attempt.GeneratedID || !s.lookupQuota.addRequest(request, m.getLookupQuotaLimit(s)) {
+	mayTimeOut := len(s.pending.lookups) > 0 && request.deadline-m.now < m.config.DecisionTimeout/2
+	if request.Attempt.GeneratedID || mayTimeOut || !s.lookupQuota.addRequest(request, m.getLookupQuotaLimit(s)) {
 		return false
 	}
 	request.lookup = lookupPending
@@ -41,7 +42,7 @@ func (m *Machine) startKeyLookup(request *Request) bool {
 // They are sent in order, so behind a longer queue every tenant's would time out.
 func (m *Machine) getLookupQuotaLimit(s *session) int {
 	roundTripCount := m.config.DecisionTimeout / 2 / max(s.roundTrip+s.flushInterval, time.Microsecond)
-	return min(s.credit.getLookupLimit()*max(int(roundTripCount), 1), maxQuota)
+	return min(s.credit.getLookupLimit(len(s.pending.bestEffort))*max(int(roundTripCount), 1), maxQuota)
 }
 
 func (r *Request) newKeyQuery() protocol.Query {

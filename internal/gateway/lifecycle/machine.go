@@ -118,6 +118,7 @@ type Machine struct {
 	// targetDelay is the queueing delay in admission above which best-effort attempts are shed.
 	targetDelay time.Duration
 	shedHints   map[poolKey]shedHint
+	gates       floorGates
 	// unheldKeys has the expiry of each key from ShardReply.UnheldKeys.
 	unheldKeys map[protocol.RequestKey]time.Duration
 	duplicates map[ticketKey]*duplicateHolds
@@ -143,6 +144,7 @@ func New(config Config, output Output) *Machine {
 		duplicates:  map[ticketKey]*duplicateHolds{},
 		unheldKeys:  map[protocol.RequestKey]time.Duration{},
 		targetDelay: maxTargetDelay,
+		gates:       floorGates{},
 		shedHints:   map[poolKey]shedHint{},
 	}
 	m.uncountedAfterCatalog = config.Unreported.AllShards
@@ -188,7 +190,7 @@ func (m *Machine) GetStatistics() Statistics {
 	m.statistics.Delay = m.delay.peak
 	for _, s := range m.sessions {
 		if s.isWaitingForCredit() {
-			m.statistics.BestEffortLimit = min(m.statistics.BestEffortLimit, s.credit.getLimit())
+			m.statistics.BestEffortLimit = min(m.statistics.BestEffortLimit, s.credit.granted)
 		}
 	}
 	return m.statistics

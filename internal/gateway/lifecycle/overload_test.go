@@ -31,6 +31,8 @@ type bottleneck struct {
 	queue  []sentBatch
 	sentAt []time.Duration
 	budget int
+	// maxCredit bounds the credit, which is otherwise twice the demand.
+	maxCredit uint32
 }
 
 func newBottleneck(t *testing.T) *bottleneck {
@@ -38,7 +40,7 @@ func newBottleneck(t *testing.T) *bottleneck {
 	h.targetDelay = getTargetDelay(&catalog.Plan{Contracts: []catalog.Contract{{Deadline: 300 * time.Millisecond}}})
 	h.echoDelays[h.guards[0]] = time.Millisecond // Only runLoad acknowledges batches.
 	h.batches = nil
-	return &bottleneck{harness: h}
+	return &bottleneck{harness: h, maxCredit: 4096}
 }
 
 // runLoad offers one in-floor and offeredCount best-effort requests each millisecond, of which the leader decides
@@ -86,13 +88,18 @@ func (b *bottleneck) enqueueBatches() {
 func (b *bottleneck) decideOldestBatch() {
 	var updates []protocol.Update
 	for _, attempt := range b.queue[0].Attempts {
-		updates = append(updates, protocol.Update{Handle: attempt.Handle, Decision: 1, State: protocol.StateClosed})
+		update := protocol.Update{Handle: attempt.Handle, Decision: 1, State: protocol.StateClosed}
+		if attempt.Tenant == assuredTenant {
+			update.Class, update.Conforming = protocol.Assured, true
+		}
+		updates = append(updates, update)
 	}
 	b.budget -= len(updates)
 	for _, query := range b.queue[0].Queries {
 		updates = append(updates, protocol.Update{Handle: query.Handle, State: protocol.StateNotFound})
 	}
 	b.headers[0].Received = b.queue[0].Sequence + 1
+	b.headers[0].Credit = min(max(2*b.queue[0].Demand, testCredit), b.maxCredit)
 	b.sendReply(0, updates...)
 	b.queue = b.queue[1:]
 	b.sentAt = b.sentAt[1:]
@@ -101,6 +108,7 @@ func (b *bottleneck) decideOldestBatch() {
 func TestBottleneckShedsBestEffortUntilItEnds(t *testing.T) {
 	b := newBottleneck(t)
 	const latency = 5 * time.Millisecond
+	b.maxCredit = 2 * testCredit
 	b.runLoad(2*time.Second, latency, 12, 5)
 	delay, shedCount := b.runLoad(40*time.Second, latency, 12, 5)
 	require.Less(t, delay, latency+2*b.targetDelay)
@@ -109,37 +117,6 @@ func TestBottleneckShedsBestEffortUntilItEnds(t *testing.T) {
 	b.runLoad(time.Second, latency, 12, 50)
 	_, shedCount = b.runLoad(time.Second, latency, 12, 50)
 	require.Zero(t, shedCount)
-}
-
-func TestLatencyWithoutQueueingShedsNothing(t *testing.T) {
-	for _, latency := range []time.Duration{20, 40, 60, 80} {
-		b := newBottleneck(t)
-		b.runLoad(time.Second, latency*time.Millisecond, 0, 50)
-		_, shedCount := b.runLoad(3*time.Second, latency*time.Millisecond, 12, 50)
-		require.Zero(t, shedCount, "%d ms", latency)
-	}
-}
-
-func TestBaselineFollowsASlowerCommitButNotAQueue(t *testing.T) {
-	b := newBottleneck(t)
-	const latency = 5 * time.Millisecond
-	b.runLoad(time.Second, latency, 0, 3)
-	b.runLoad(40*time.Second, latency, 4, 3)
-	require.Less(t, b.sessions[0].credit.baseline, latency+2*time.Millisecond)
-
-	b.runLoad(10*time.Second, 80*time.Millisecond, 2, 50)
-	_, shedCount := b.runLoad(20*time.Second, 80*time.Millisecond, 2, 50)
-	require.Zero(t, shedCount)
-}
-
-func TestCommitThatSlowsUnderLoadIsAcceptedWithinTwoTrials(t *testing.T) {
-	for _, latency := range []time.Duration{40, 50, 80, 150} {
-		b := newBottleneck(t)
-		b.runLoad(time.Second, 5*time.Millisecond, 12, 50)
-		b.runLoad(2*trialWindowCount*time.Second, latency*time.Millisecond, 12, 50)
-		_, shedCount := b.runLoad(5*time.Second, latency*time.Millisecond, 12, 50)
-		require.Zero(t, shedCount, "%d ms", latency)
-	}
 }
 
 func TestElectionShedsNothing(t *testing.T) {
@@ -256,19 +233,6 @@ func TestAdmissionAboveTheFloorMovesTheContractToTheQuota(t *testing.T) {
 	require.Nil(t, h.submit(newRequest(assuredTenant)).quota, "the next window")
 }
 
-func TestLowWeightShedsBestEffortOnlyOnAGatewayThatHasBecomeSlow(t *testing.T) {
-	countShed := func(weight uint8, initialLatency time.Duration) int {
-		b := newBottleneck(t)
-		b.runLoad(time.Second, initialLatency, 1, 50)
-		b.headers[0].Weight = weight
-		_, shedCount := b.runLoad(time.Second, 50*time.Millisecond, 1, 50)
-		return shedCount
-	}
-	require.Zero(t, countShed(protocol.MaxWeight, 5*time.Millisecond))
-	require.Greater(t, countShed(15, 5*time.Millisecond), 500)
-	require.Zero(t, countShed(15, 50*time.Millisecond), "a distant gateway has no queue")
-}
-
 func TestKeyedFloodIsShedWithoutWaitingForCredit(t *testing.T) {
 	h := newHarness(t, 1, RouteDirect)
 	h.loss.reduction = 1
@@ -280,12 +244,10 @@ func TestKeyedFloodIsShedWithoutWaitingForCredit(t *testing.T) {
 		h.Submit(h.time, newRequest(bestEffortTenant))
 	}
 	h.runFor(10 * time.Millisecond)
-	queryCount := 0
-	for _, batch := range h.batches {
-		queryCount += len(batch.Queries)
-	}
-	require.Len(t, h.batches[0].Queries, lookupsPerCredit*testCredit)
-	require.Equal(t, 1000, queryCount)
+	require.Len(t, h.batches[0].Queries, minLookupLimit)
+	h.loss.reduction = 0
+	h.runFor(100 * time.Millisecond)
+	require.Len(t, h.takeItems().Queries, 1000)
 }
 
 func TestBacklogTooOldToDecideIsRefusedInItsOwnWindows(t *testing.T) {

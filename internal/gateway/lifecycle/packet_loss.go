@@ -2,7 +2,7 @@ package lifecycle
 
 import "time"
 
-// A network interface with a short queue drops packets before a round trip exceeds the credit's horizon, so delay
+// A network interface with a short queue drops packets before a round trip exceeds the leader's target, so delay
 // alone cannot show that it is saturated. Each drop costs a request a retransmission timeout, during which its client
 // opens more connections. The gateway therefore also scales the credit by the loss on its links to other nodes.
 // Tenants' connections do not count, because a tenant controls their loss. Nor does the worst link, or one worker's
@@ -52,7 +52,5 @@ func (l *lossMeter) isCongested() bool {
 	return l.total.retransmittedCount-l.worstLink.retransmittedCount > sentCount/lossDivisor+lossAllowance
 }
 
-// scaleByLoss returns the part of a grant or a target delay that the loss leaves.
-func scaleByLoss[T int | time.Duration](meter *lossMeter, value T) T {
-	return value - T(float64(value)*meter.reduction)
-}
+// scaleCredit returns the part of a credit that the loss leaves.
+func (l *lossMeter) scaleCredit(credit int) int { return credit - int(float64(credit)*l.reduction) }

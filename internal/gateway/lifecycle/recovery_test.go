@@ -177,10 +177,6 @@ func TestLeaderWithTooLittleCapacityDecidesOnlyAttemptsThatStillWait(t *testing.
 			}
 			credit, backlog = credit-len(updates), backlog-len(updates)
 			h.headers[0].Received = queue[0].Sequence + 1
-			h.headers[0].Credit = testCredit
-			if backlog > congestedBacklog {
-				h.headers[0].Credit = 0
-			}
 			h.sendReply(0, updates...)
 		}
 	}

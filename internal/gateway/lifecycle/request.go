@@ -118,7 +118,9 @@ type Request struct {
 	session         *session
 	previous, next  *Request
 	phase           phase
-	quota           *quota // nil unless the request counts in one
+	quota           *quota     // nil unless the request counts in one
+	gate            *floorGate // nil unless the request may be in-floor and is undecided
+	isHeld          bool       // by gate
 	lookup          lookupState
 	// hasHeadroom says that ScreenHead has counted the request as best-effort work.
 	hasHeadroom bool

@@ -41,7 +41,6 @@ func (g *GuardClient) handleElection(s *session, elected protocol.Leader) {
 		s.inheritsUntil = g.now + protocol.SessionTimeout
 	}
 	s.failureCount = 0
-	s.credit.limitsInFloor = false
 	s.search.returnAt = max(s.search.returnAt, g.uptime+minReturnDelay)
 	g.machine.openSession(s, route)
 }

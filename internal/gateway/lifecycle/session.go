@@ -34,8 +34,9 @@ type session struct {
 	flushInterval, retryInterval time.Duration
 	needsRelay                   bool
 
-	credit       sendCredit
-	slowStartEnd time.Duration
+	credit sendCredit
+	// holdingGates outlive an epoch, since their requests were never sent.
+	holdingGates gateQueue
 	// The times below are in uptime.
 	repliedAt                time.Duration
 	roundTrip, lastRoundTrip time.Duration // smoothed, and the latest sample
@@ -53,6 +54,8 @@ type session struct {
 	// attemptQuota has the undecided best-effort attempts, and lookupQuota the
 	// requests that are shed unless their request IDs are taken.
 	attemptQuota, lookupQuota quota
+	// backloggedUntil ends the time in which few best-effort attempts may wait for credit.
+	backloggedUntil time.Duration
 	// weight is the last ShardReply.Weight.
 	weight int
 	// oldestUndecided is the undecided attempt with the earliest arrival at this tick, or nil.
@@ -114,13 +117,7 @@ func (m *Machine) hasSendableItems(s *session) bool {
 	if len(p.watches)+len(p.reports)+len(p.releases)+len(p.counts) > 0 {
 		return true
 	}
-	if s.credit.getInFloorRoom() > 0 && (len(p.queries) > 0 || len(p.inFloor) > 0 && !m.isRouteSilent(s)) {
-		return true
-	}
-	if len(p.lookups) > 0 && !s.isStalled() && s.credit.getLookupRoom() > 0 {
-		return true
-	}
-	return len(p.bestEffort) > 0 && !s.isStalled() && m.getBestEffortRoom(s, 0) > 0
+	return len(p.inFloor) > 0 && !m.isRouteSilent(s) || s.hasCreditedItems()
 }
 
 // enqueue adds an item to a list of s.pending. A closed session drops it, because openSession restates it.
@@ -134,7 +131,7 @@ func enqueue[T any](m *Machine, s *session, list *[]T, item T) {
 func (m *Machine) openSession(s *session, route *Guard) {
 	s.pending = pendingItems{}
 	s.settlements.startEpoch()
-	s.credit.clearBatches()
+	s.credit.reset()
 	s.search.restart(m.uptime)
 	s.open = route != nil
 	if !s.open {
@@ -174,9 +171,6 @@ func (m *Machine) HandleReply(now time.Duration, reply *protocol.ShardReply) {
 		m.openSession(s, s.route)
 		return
 	}
-	if s.replyCount == 0 && now < s.inheritsUntil {
-		s.slowStartEnd = now + slowStartDuration
-	}
 	s.replyCount++
 	m.applyFanIn(s, reply.FanIn)
 	s.repliedAt = m.uptime
@@ -188,8 +182,9 @@ func (m *Machine) HandleReply(now time.Duration, reply *protocol.ShardReply) {
 		s.lastRoundTrip = m.uptime - s.credit.batches[acknowledged-1].sentAt
 		s.roundTrip += (s.lastRoundTrip - s.roundTrip) / 8
 		m.commitSettlements(s, s.credit.batches[:acknowledged])
+		s.credit.acknowledgeBatches(acknowledged, m.uptime)
 	}
-	m.updateCredit(s, int(reply.Credit), acknowledged)
+	s.credit.granted = m.loss.scaleCredit(int(reply.Credit))
 	s.weight = int(reply.Weight)
 	m.recordUnheldKeys(reply.UnheldKeys)
 	s.counter.acknowledge(reply.CountedThrough)
@@ -199,6 +194,7 @@ func (m *Machine) HandleReply(now time.Duration, reply *protocol.ShardReply) {
 	for index := range reply.Updates {
 		m.handleUpdate(s, &reply.Updates[index])
 	}
+	m.openGates(s)
 	s.settlements.barrier = max(s.settlements.barrier, reply.Barrier) // Its echo follows the updates of this reply.
 	if s.settlements.isEchoDue() {
 		s.needsBatch, m.hasPendingItems = true, true
@@ -225,12 +221,14 @@ func (m *Machine) handleReset(s *session, sequence uint64) {
 
 func (m *Machine) tickSession(s *session) {
 	m.closeWindows(s)
+	m.openGates(s)
 	if !s.open {
 		if m.now >= s.reopenAt {
 			m.Guards.reopenSession(s)
 		}
 		return
 	}
+	m.shedStaleAttempts(s)
 	// The bodies of attempts that time out while they wait must not be retained.
 	m.dropUnsendableAttempts(s, &s.pending.inFloor)
 	m.dropUnsendableAttempts(s, &s.pending.bestEffort)
@@ -281,25 +279,7 @@ func (m *Machine) sendBatch(s *session) {
 	batch.Releases = takeItems(&pending.releases, &room)
 	settlementCount := s.settlements.addToBatch(batch, &room)
 	s.echoBarrier(batch, &room)
-	batch.Attempts = batch.Attempts[:0]
-	batch.Queries = batch.Queries[:0]
-	requestRoom := min(room, s.credit.getInFloorRoom())
-	if !m.isRouteSilent(s) {
-		m.addRequestsToBatch(s, &pending.inFloor, &requestRoom)
-	}
-	batch.Queries = append(batch.Queries, takeItems(&pending.queries, &requestRoom)...)
-	inFloorCount := len(batch.Attempts) + len(batch.Queries)
-	if !s.isStalled() {
-		requestRoom = min(room-inFloorCount, m.getBestEffortRoom(s, inFloorCount))
-		m.addRequestsToBatch(s, &pending.bestEffort, &requestRoom)
-	}
-	requestCount := len(batch.Attempts) + len(batch.Queries)
-	if !s.isStalled() {
-		requestRoom = min(room-requestCount, s.credit.getLookupRoom())
-		m.addRequestsToBatch(s, &pending.lookups, &requestRoom)
-	}
-	lookupCount := len(batch.Attempts) + len(batch.Queries) - requestCount
-	room -= requestCount + lookupCount
+	used := m.addRequestsToBatch(s, &room)
 	count := 0
 	for ; count < len(pending.counts) && len(pending.counts[count].Shed) < room; count++ {
 		room -= 1 + len(pending.counts[count].Shed)
@@ -312,11 +292,12 @@ func (m *Machine) sendBatch(s *session) {
 	s.needsBatch = false
 	batch.Delay = m.delay.peak
 	batch.RoundTrip = s.roundTrip
+	batch.QueueDelay, batch.Demand = s.credit.getDelay(m.uptime), s.getDemand(used)
 	batch.Synchronized = s.synchronized
 	m.output.SendToGuard(s.route, protocol.FrameShardRequest, batch)
 	s.sentCount, s.lastSentAt = s.sentCount+1, m.now
-	s.credit.addBatch(unacknowledgedBatch{
-		m.now, settlementCount, m.uptime, requestCount, requestCount - inFloorCount, lookupCount})
+	hasRequests := len(batch.Attempts)+len(batch.Reports)+len(batch.Queries) > 0
+	s.credit.addBatch(unacknowledgedBatch{m.now, settlementCount, m.uptime, used, hasRequests})
 	m.statistics.Batches++
 }
 
@@ -324,24 +305,6 @@ func (m *Machine) sendBatch(s *session) {
 func (s *session) hasAttemptToResend() bool {
 	isResent := func(request *Request) bool { return request.phase == phaseUndecided && request.Attempt.Resent }
 	return slices.ContainsFunc(s.pending.inFloor, isResent) || slices.ContainsFunc(s.pending.bestEffort, isResent)
-}
-
-// addRequestsToBatch moves up to *room requests from list to the batch.
-func (m *Machine) addRequestsToBatch(s *session, list *[]*Request, room *int) {
-	m.dropUnsendableAttempts(s, list)
-	requests := takeItems(list, room)
-	for _, request := range requests {
-		switch {
-		case request.phase != phaseUndecided || request.session != s: // A replica may have redirected it.
-		case request.lookup == lookupPending:
-			m.batch.Queries = append(m.batch.Queries, request.newKeyQuery())
-		default:
-			m.batch.Attempts = append(m.batch.Attempts, request.Attempt)
-			request.Attempt.Resent = true
-			request.Timing.recordAttemptSent(m.now)
-		}
-	}
-	clear(requests)
 }
 
 func (m *Machine) findLowestUndecided() uint64 {

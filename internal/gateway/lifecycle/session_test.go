@@ -12,6 +12,7 @@ import (
 
 func TestNewTermRestatesEverythingBeforeSynchronized(t *testing.T) {
 	h, running := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
+	h.setContract(protocol.MaxBatchItems+1, protocol.MaxBatchItems+1)
 	h.sendResult(h.startRunning(running), protocol.Result{})
 	for range protocol.MaxBatchItems {
 		h.Submit(h.time, newRequest(assuredTenant))

@@ -16,8 +16,11 @@ const (
 	// backloggedQuota is the limit for a request that has waited in its socket, so that
 	// a short stall of a lightly loaded gateway refuses nothing.
 	backloggedQuota = 16
-	// quotaPerCredit times the credit is the limit while the credit falls. Attempts then wait for 4 to 9 round trips.
-	quotaPerCredit = 10
+	// Once an attempt has waited for credit for DecisionTimeout over creditWaitDivisor, the limit is quotaPerCredit
+	// times the credit, until nothing has been shed for as long. One that has waited twice as long is shed. A burst or
+	// an election so sheds nothing, and an overload keeps no long queue.
+	creditWaitDivisor = 5
+	quotaPerCredit    = 6
 
 	// The target delay is the shortest deadline over deadlineDivisor: P7 leaves a third of
 	// a deadline for two commits and the wait for a slot.
@@ -96,14 +99,21 @@ func (m *Machine) isFloorFull(key poolKey, window protocol.Window) bool {
 func (m *Machine) classifyAttempt(request *Request) (isShed bool) {
 	attempt := &request.Attempt
 	window := attempt.Arrival.Window()
-	hint := m.shedHints[poolKey{attempt.Tenant, attempt.Model}]
 	if contract := m.catalog.Plans.FindPlan(window).FindContract(attempt.Tenant, attempt.Model); contract != nil {
 		request.Contract, request.contractDeadline = contract, contract.Deadline
 		if contract.Covers(attempt.Size) && !m.isFloorFull(poolKey{attempt.Tenant, attempt.Model}, window) {
+			m.gates.getGate(attempt, contract).addRequest(request, m.getGateClock(request.session))
 			return false
-		} else if contract.RejectsOverflow && contract.Covers(attempt.Size) {
-			hint.until = max(hint.until, m.now+time.Millisecond) // The leader would refuse it too.
 		}
+	}
+	return m.classifyBestEffort(request)
+}
+
+// classifyBestEffort is classifyAttempt for a request that cannot be in-floor.
+func (m *Machine) classifyBestEffort(request *Request) (isShed bool) {
+	hint := m.shedHints[poolKey{request.Attempt.Tenant, request.Attempt.Model}]
+	if contract := request.Contract; contract != nil && contract.RejectsOverflow && contract.Covers(request.Attempt.Size) {
+		hint.until = max(hint.until, m.now+time.Millisecond) // The leader would refuse it too.
 	}
 	if m.takeUnheldKey(request) {
 		return false
@@ -111,9 +121,13 @@ func (m *Machine) classifyAttempt(request *Request) (isShed bool) {
 	request.Status.ShedFor = max(hint.until-m.now, 0)
 	s := request.session
 	if request.Status.ShedFor == 0 && !request.OverBudget &&
-		(request.hasHeadroom || m.takeHeadroom(attempt.Tenant, len(request.Body))) &&
-		s.attemptQuota.addRequest(request, m.getAttemptLimit(request)) {
-		return false
+		(request.hasHeadroom || m.takeHeadroom(request.Attempt.Tenant, len(request.Body))) {
+		if s.attemptQuota.addRequest(request, m.getAttemptLimit(request)) {
+			return false
+		}
+		if m.isBacklogged(s) {
+			s.backloggedUntil = m.now + m.getCreditWait()
+		}
 	}
 	return !m.startKeyLookup(request)
 }
@@ -126,10 +140,41 @@ func (m *Machine) getAttemptLimit(request *Request) int {
 		return 0
 	case m.uptime-s.repliedAt >= m.config.DecisionTimeout: // In an outage the answer is guard_unavailable.
 		return maxQuota
-	case m.isCreditFalling(s):
-		return min(max(m.scaleByCongestion(s, quotaPerCredit*s.credit.getLimit()), backloggedQuota), maxQuota)
+	case m.isBacklogged(s):
+		return min(max(quotaPerCredit*s.credit.granted, backloggedQuota), maxQuota)
 	default:
 		return maxQuota
+	}
+}
+
+func (m *Machine) getCreditWait() time.Duration { return m.config.DecisionTimeout / creditWaitDivisor }
+
+// isBacklogged reports whether best-effort attempts arrive faster than the credit passes them.
+func (m *Machine) isBacklogged(s *session) bool {
+	waiting := s.pending.bestEffort
+	return m.now < s.backloggedUntil || len(waiting) > 0 && m.now-waiting[0].ReceivedAt > m.getCreditWait()
+}
+
+// shedStaleAttempts sheds the unsent attempts that have waited too long for the credit of a leader that answers.
+func (m *Machine) shedStaleAttempts(s *session) {
+	wait := m.getCreditWait()
+	if s.isStalled() || s.credit.getDelay(m.uptime) > wait {
+		return
+	}
+	for list := &s.pending.bestEffort; s.isWaitingForCredit(); (*list)[0], *list = nil, (*list)[1:] {
+		request := (*list)[0]
+		if request.phase != phaseUndecided || request.session != s {
+			continue
+		}
+		if request.Attempt.Resent || request.lookup != lookupNone || m.now-request.ReceivedAt <= 2*wait {
+			return
+		}
+		s.backloggedUntil = m.now + wait
+		if request.releaseQuota(); m.startKeyLookup(request) {
+			m.restateRequest(request)
+		} else {
+			m.finishRequest(request, EndShed)
+		}
 	}
 }
 

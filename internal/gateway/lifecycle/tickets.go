@@ -107,6 +107,8 @@ func (m *Machine) restateRequest(request *Request) {
 	case request.phase == phaseVerifying:
 		m.sendVerification(request)
 	case request.phase != phaseUndecided:
+	case request.isHeld:
+		m.hasPendingItems = m.hasPendingItems || s.open && s.hasCreditedItems()
 	case request.Kind != KindExecute:
 		kinds := [...]protocol.QueryKind{
 			KindLookup: protocol.QueryLookup,
@@ -239,8 +241,13 @@ func (m *Machine) handleQueryAnswer(request *Request, update *protocol.Update) {
 }
 
 func (m *Machine) handleDecision(request *Request, update *protocol.Update) {
+	if gate := request.gate; gate != nil {
+		gate.recordDecision(update, m.getGateClock(request.session))
+	}
+	request.leaveGate()
 	request.releaseQuota()
 	request.Status, request.DecidedAt = *update, m.now
+	request.Status.Conforming = false // It counts only with the ticket's LoggedLatency.
 	m.recordShedHint(request, update)
 	if update.State == protocol.StateRefused {
 		m.finishRequest(request, EndAnswered)
@@ -306,6 +313,7 @@ func (m *Machine) finishRequest(request *Request, reason EndReason) {
 	} else if request.HasOutput || request.phase >= phaseHolding {
 		m.countLateResponse(request)
 	}
+	request.leaveGate()
 	request.releaseQuota()
 	m.removeDuplicate(request)
 	m.Workers.endCall(request)
@@ -377,6 +385,7 @@ func (m *Machine) tickRequests() {
 	}
 	m.nextExpiry = m.now + expiryInterval
 	m.expireUnheldKeys()
+	m.gates.expire(m.clock.Now(m.now).Window())
 	for _, s := range m.sessions {
 		for request := s.first; request != nil && m.now-request.ReceivedAt-holdGrace > m.catalog.Settings.RequestTimeout; {
 			expired := request

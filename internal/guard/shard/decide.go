@@ -189,6 +189,7 @@ func (d *decider) decideNewRequest(
 		}
 		decision.Override = getOverride(decision, scheduled.Override) // The ledger does not read it.
 		decision.OutsideShare = scheduled.OutsideShare                // Nor this.
+		update.Conforming = decision.Conforming
 	}
 	admitted := d.tickets.reset(index, attempt.Model, d.step.elapsed)
 	admitted.job = job

@@ -48,8 +48,6 @@ type Leader struct {
 	// ShedBestEffort makes the leader refuse all best-effort requests, to protect
 	// the floors from a nearly full disk.
 	ShedBestEffort bool
-	// IsCongested withdraws the credit of the gateways.
-	IsCongested bool
 
 	config     Config
 	ledger     *ledger.Ledger
@@ -161,7 +159,7 @@ func (l *Leader) Step(input Input) *Draft {
 	if fault != nil {
 		l.restartAfterFault(fault, input.Batch)
 	}
-	l.sessions.flushReplies(l.IsCongested, l.step.elapsed)
+	l.sessions.flushReplies(l.step.elapsed)
 	return l.log.endDraft()
 }
 
@@ -251,6 +249,7 @@ func (l *Leader) endStep() {
 func (l *Leader) setCatalog(current *catalog.Catalog) {
 	previous, previousTime := l.step.catalog, l.step.now
 	l.step.catalog = current
+	l.sessions.issuer.setCatalog(current)
 	l.step.now = l.ledger.Time
 	l.admitter.Retention = current.Settings.RequestIDRetention
 	l.admitter.EarliestTime, l.admitter.LatestTime = current.GetTimeBounds()

@@ -8,22 +8,10 @@ import (
 )
 
 const (
-	// totalCredit is divided among the gateways. It is about 10 ms of a leader's work.
-	totalCredit = 4096
-	// maxCredit bounds the queue that one gateway adds to a slow link.
-	maxCredit = 64
 	// A gateway has the full weight up to fullWeightMultiple times the median delay, and always up to fullWeightDelay.
 	fullWeightMultiple = 1.5
 	fullWeightDelay    = 10 * time.Millisecond
 )
-
-// getCredit returns ShardReply.Credit.
-func (t *sessionTable) getCredit(isCongested bool) uint32 {
-	if isCongested || len(t.ordered) == 0 {
-		return 0
-	}
-	return uint32(min(max(totalCredit/len(t.ordered), protocol.MinCredit), maxCredit))
-}
 
 // updateWeights sets each ShardReply.Weight from one sample of all delays. So an overload that slows every
 // gateway alike lowers no weight. The weight falls with the square of the delay, as the share of late requests rises.

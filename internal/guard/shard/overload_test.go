@@ -10,19 +10,6 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
-func TestCreditIsDividedAmongGatewaysAndWithdrawnByABacklog(t *testing.T) {
-	f := newFixture(t, shard.DefaultGenerationSize)
-	f.send(1, request{})
-	require.EqualValues(t, 64, f.lastReply.Credit)
-	for gateway := range protocol.Incarnation(640) {
-		f.send(1+gateway, request{})
-	}
-	require.EqualValues(t, protocol.MinCredit, f.lastReply.Credit)
-	f.leader.IsCongested = true
-	require.Equal(t, protocol.StateAssigned, f.admit(1, "in-floor").State)
-	require.Zero(t, f.lastReply.Credit)
-}
-
 func TestWeightIsRelativeToTheMedianDelay(t *testing.T) {
 	for _, test := range []struct {
 		delaysMS []time.Duration

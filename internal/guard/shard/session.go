@@ -21,6 +21,7 @@ type session struct {
 	expired          bool
 	dirty            bool
 	load             sessionLoad
+	credit           sessionCredit
 	failures         map[protocol.ModelID]*deliveryFailures
 }
 
@@ -33,6 +34,7 @@ type sessionTable struct {
 	// expiredReceivedAt has the lastReceivedAt of recently expired sessions.
 	expiredReceivedAt map[protocol.Incarnation]time.Duration
 	barrier           uint64 // see protocol.ShardReply.Barrier
+	issuer            creditIssuer
 	nextWeightUpdate  time.Duration
 	nextRouteReview   time.Duration
 }
@@ -46,12 +48,14 @@ func (t *sessionTable) acceptRequest(request *Request, isUsable bool, elapsed ti
 	if isUsable && request.Sequence == 0 && (current == nil || request.Epoch > current.reply.Epoch) {
 		if current == nil {
 			current = &session{load: sessionLoad{needsRelay: len(t.ordered) >= maxDirectSessions}}
+			current.credit = newSessionCredit()
 			t.byGateway[request.Gateway], t.ordered = current, append(t.ordered, current)
 		}
 		*current = session{
-			reply: protocol.ShardReply{SessionHeader: request.SessionHeader},
-			dirty: current.dirty,
-			load:  current.load,
+			reply:  protocol.ShardReply{SessionHeader: request.SessionHeader},
+			dirty:  current.dirty,
+			load:   current.load,
+			credit: current.credit,
 		}
 	}
 	if !isUsable || current == nil || current.broken || request.Epoch != current.reply.Epoch ||
@@ -64,6 +68,7 @@ func (t *sessionTable) acceptRequest(request *Request, isUsable bool, elapsed ti
 	}
 	current.reply.Received++
 	current.load.itemCount += len(request.Attempts) + len(request.Reports)
+	current.credit.addBatch(&request.ShardRequest)
 	current.echoedBarrier = request.Barrier
 	current.delay = request.Delay
 	current.roundTrip = request.RoundTrip
@@ -88,14 +93,14 @@ func (t *sessionTable) addUpdate(to *session, handle uint64) *protocol.Update {
 }
 
 // flushReplies adds the step's replies to the draft.
-func (t *sessionTable) flushReplies(isCongested bool, elapsed time.Duration) {
+func (t *sessionTable) flushReplies(elapsed time.Duration) {
 	t.updateWeights(elapsed)
-	credit := t.getCredit(isCongested)
+	t.issuer.updateCredits(elapsed, t.ordered)
 	t.reviewRoutes(elapsed)
 	for _, to := range t.dirty {
 		reply := &to.reply
 		reply.FanIn = t.getFanIn(to)
-		reply.Credit, reply.Barrier = credit, t.barrier
+		reply.Credit, reply.Barrier = uint32(to.credit.granted), t.barrier
 		if gateway := t.log.ledger.FindGateway(reply.Gateway); gateway != nil {
 			reply.CountedThrough = gateway.CountedThrough
 		}

@@ -11,19 +11,14 @@ import (
 
 // InboxLimits are counts of items: batches, and their attempts, reports, watches, releases and queries.
 type InboxLimits struct {
-	// StepItems bounds the work of one step, and so its delay for other requests, unless the backlog is long.
+	// StepItems bounds the work of one step, and so its delay for other requests.
 	StepItems int
-	// CongestedItems is the backlog past which the leader is congested.
-	CongestedItems int
 	// MaxItems is the backlog past which a batch is dropped and its session reset.
 	MaxItems int
 }
 
 // DefaultInboxLimits are the limits of a guard process.
-var DefaultInboxLimits = InboxLimits{StepItems: 2048, CongestedItems: 32_768, MaxItems: 1 << 20}
-
-// stepsPerBacklog lets the steps grow past StepItems with a long backlog. That raises the throughput by a tenth.
-const stepsPerBacklog = 4
+var DefaultInboxLimits = InboxLimits{StepItems: 2048, MaxItems: 1 << 20}
 
 // requestPool holds handled requests, whose buffers the next ones reuse.
 var requestPool = sync.Pool{New: func() any { return new(shard.Request) }}
@@ -122,12 +117,10 @@ func (i *Inbox) TakeInput(next *Step) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	count := 0
-	stepItems := max(i.limits.StepItems, min(i.itemCount, i.limits.CongestedItems)/stepsPerBacklog)
-	for limit := i.itemCount - stepItems; count < len(i.requests) && i.itemCount > limit; count++ {
+	for limit := i.itemCount - i.limits.StepItems; count < len(i.requests) && i.itemCount > limit; count++ {
 		i.itemCount -= countItems(i.requests[count])
 	}
 	next.Batch.Requests = append(next.Batch.Requests[:0], i.requests[:count]...)
-	next.isCongested = i.itemCount > i.limits.CongestedItems
 	next.isPartial = count < len(i.requests)
 	if count > 0 {
 		next.OldestAt = i.requests[0].ReceivedAt
@@ -148,7 +141,6 @@ func (i *Inbox) TakeOutcomes(pending *Step) *Step {
 	i.TakeStopReplies(step)
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	step.isCongested = pending.isCongested
 	for _, request := range slices.Concat(pending.Batch.Requests, i.requests) {
 		if request.AreOutcomesTaken {
 			continue

@@ -20,7 +20,6 @@ type Step struct {
 	Timer    StageTimer
 
 	stopReplies []*protocol.StopReply
-	isCongested bool
 	isPartial   bool
 	draft       *shard.Draft // once it is decided
 }
@@ -89,7 +88,6 @@ func (l *Leadership) Decide(
 	now protocol.Time,
 	current *catalog.Catalog,
 ) *shard.SchedulerReader {
-	l.leader.IsCongested = next.isCongested
 	l.leader.ShedBestEffort = l.IsDiskLow.Load()
 	next.draft = l.leader.Step(shard.Input{
 		Now:           now,

@@ -20,7 +20,7 @@ import (
 // has Synchronized set. The leader then drops every hold that was not restated.
 // Until then, the attempt that created an assigned ticket counts as its holder,
 // so its Watch may come seconds later. That holder gets no Update before its Watch.
-// Attempts and Queries that wait for a congested leader may follow that batch.
+// Attempts and Queries that wait for credit may follow that batch.
 //
 // The leader acknowledges every batch. Every reply follows the commit of a log
 // entry that was proposed after the batch arrived, so replies are linearizable. The
@@ -47,8 +47,6 @@ const (
 	MaxAttemptLead = time.Second
 	// MaxBatchItems bounds the items of a ShardRequest, over all its lists.
 	MaxBatchItems = 512
-	// MinCredit is the least ShardReply.Credit other than 0.
-	MinCredit = 8
 	// MaxWeight is the ShardReply.Weight of a gateway that is not slower than its peers.
 	MaxWeight = 100
 )
@@ -79,12 +77,17 @@ type ShardRequest struct {
 	Delay time.Duration
 	// RoundTrip is the smoothed time from a batch to its reply in this session.
 	RoundTrip time.Duration
-	Watches   []Watch
-	Reports   []Report
-	Releases  []Release
-	Attempts  []Attempt
-	Queries   []Query
-	Counts    []Counts
+	// QueueDelay is the latest such time, or the age of the oldest unacknowledged batch if that is longer.
+	// It is 0 after a batch without requests, which may have needed no commit.
+	QueueDelay time.Duration
+	// Demand is the ShardReply.Credit that the gateway uses or could use now.
+	Demand   uint32
+	Watches  []Watch
+	Reports  []Report
+	Releases []Release
+	Attempts []Attempt
+	Queries  []Query
+	Counts   []Counts
 	// Delivered settles the tickets whose results were written to a client, or in part to one that then left.
 	// Undelivered asks for the credit of keyless tickets whose clients left before any output.
 	Delivered, Undelivered []DecisionID
@@ -110,6 +113,8 @@ func (r *ShardRequest) Code(c *codec.Coder) {
 	codec.Uint(c, &r.DecidedBelow)
 	codec.Duration(c, &r.Delay)
 	codec.Duration(c, &r.RoundTrip)
+	codec.Duration(c, &r.QueueDelay)
+	codec.Uint(c, &r.Demand)
 	codec.Slice(c, &r.Watches)
 	codec.Slice(c, &r.Reports)
 	codec.Slice(c, &r.Releases)
@@ -504,9 +509,8 @@ type ShardReply struct {
 	Received       uint64
 	CountedThrough Window
 	FanIn
-	// Credit is the gateway's part of the leader's queue: the count of best-effort attempts that may be unacknowledged,
-	// beyond those that recent acknowledgements allow.
-	// 0 says that the leader has a backlog, and limits in-floor attempts too.
+	// Credit, at least 1, is the count of attempts that may be unacknowledged besides those within the gateway's limit
+	// for each contract. It bounds the lookups too.
 	Credit uint32
 	// Weight, from 1 to MaxWeight, is the gateway's weight for load balancers.
 	// At least half of the gateways have MaxWeight.
@@ -571,8 +575,8 @@ type Update struct {
 	IsUnsettled, IsCredited bool
 	// IsCreditPending says that an unsettled ticket is credited unless a gateway is delivering its result.
 	IsCreditPending bool
-	// LoggedLatency is the latency that the log shows, at least 1 µs. It and Conforming
-	// are set only for the holders of an assured ticket, at the moment when it closes.
+	// LoggedLatency is the latency that the log shows, at least 1 µs. It and Conforming are set only for the
+	// holders of an assured ticket, at the moment when it closes. Conforming is also set in its admission.
 	LoggedLatency time.Duration
 	Conforming    bool
 

@@ -205,9 +205,14 @@ func (s *simulation) submitAttemptTo(target *gateway, of *request, kind lifecycl
 		s.finishAttempt(sent)
 		return sent
 	}
+	sentAt := s.now
 	target.schedule(0, func() {
 		sent.submittedAt = s.now
 		target.resolveAlias(sent)
+		if target.processor != nil {
+			sent.submittedAt, sent.InputAge = sentAt, s.now-sentAt
+			target.spend(s.Costs.Submit)
+		}
 		target.step(func(now time.Duration) { target.lifecycle.Submit(now, &sent.Request) })
 	})
 	return sent

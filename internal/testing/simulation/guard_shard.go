@@ -117,6 +117,9 @@ func (l *shardLeadership) startStep() {
 		<-l.inbox.Ready
 	}
 	l.inbox.TakeInput(&l.step)
+	if len(l.inbox.Ready) > 0 {
+		l.result.PartialSteps++
+	}
 	batch := &l.step.Batch
 	if len(batch.Requests) > 0 {
 		l.notBefore = l.now + shard.MinStepInterval
@@ -124,6 +127,7 @@ func (l *shardLeadership) startStep() {
 	batch.Now = l.readClusterTime()
 	batch.Prepare(l.Catalog.Get())
 	l.archive.lookUp(batch)
+	l.spendOnStep(batch)
 	if len(batch.Features) == 0 {
 		l.finishStep()
 		return
@@ -177,9 +181,6 @@ func (l *shardLeadership) finishStep() {
 	l.isStepping = false
 	l.nextTick = l.now + l.GetTickInterval(&l.step)
 	l.Decide(&l.step, l.readMonotonic(), now, current)
-	if l.Leadership.GetLeader().IsCongested {
-		l.result.CongestedSteps++
-	}
 	voided, schedulerFault := l.Propose(&l.step, func(entry []byte) { l.replica.propose(l.epoch, entry) })
 	if schedulerFault != nil && l.hasSchedulerPanicked {
 		l.logf("the scheduler of shard %d panicked on %s", l.id, l.name)

@@ -32,8 +32,8 @@ func (s *simulation) runFor(duration time.Duration) {
 		s.now, next = s.events.Pop()
 		switch owner := next.process; {
 		case owner != nil && owner.dead:
-		case owner != nil && s.now < owner.pausedUntil:
-			s.pushEvent(owner.pausedUntil, owner, next.run)
+		case owner != nil && s.now < owner.getResumeTime():
+			s.pushEvent(owner.getResumeTime(), owner, next.run)
 		default:
 			s.eventCount++
 			next.run()
@@ -94,6 +94,7 @@ type machine struct {
 	delayedUntil            time.Duration // until then, its packets take up to extraDelay longer
 	extraDelay              time.Duration
 	traffic                 Traffic
+	processor               *processor // nil if its work takes no time
 }
 
 // process is one run of a machine's role.

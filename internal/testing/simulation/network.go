@@ -127,7 +127,7 @@ func (k *socket) deliverSegments() {
 			k.peer.sendReset()
 			continue
 		default:
-			next.at = max(next.at, receiver.pausedUntil)
+			next.at = max(next.at, receiver.getResumeTime())
 		}
 		if next.at > s.now {
 			s.pushEvent(next.at, nil, k.transmit)
@@ -141,6 +141,7 @@ func (k *socket) deliverSegments() {
 			k.peer.Close()
 		} else {
 			k.peer.onFrame(next.frame, next.payload)
+			receiver.spendOnFrame(next.payload)
 		}
 	}
 	k.transmitting = false

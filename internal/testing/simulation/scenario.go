@@ -80,6 +80,10 @@ type Scenario struct {
 	// ClockStep, unless 0, is a step of all guards' wall clocks in the middle of Duration.
 	ClockStep time.Duration
 
+	// Costs and Overload are zero unless the scenario models processors.
+	Costs    Costs
+	Overload Overload
+
 	// Floors has one element for each tenant with a contract. The other tenants offer BestEffortRPS.
 	Floors                     []uint32
 	TenantCount, BestEffortRPS int
@@ -151,7 +155,7 @@ func drawScenario(seed uint64, minShardCount int) Scenario {
 	drawn.HasSmallOutputLimits = s.drawPercent(25)
 	drawn.InboxLimits = shardhost.DefaultInboxLimits
 	if s.drawPercent(30) { // A few requests are then a backlog.
-		drawn.InboxLimits = shardhost.InboxLimits{StepItems: 1, CongestedItems: 1, MaxItems: drawElement(s, 50, 1000)}
+		drawn.InboxLimits = shardhost.InboxLimits{StepItems: 1, MaxItems: drawElement(s, 50, 1000)}
 	}
 	if drawn.Routing == lifecycle.RouteRelay { // The leaders of 640 and 2,560 gateways ask for these intervals.
 		drawn.MinFlushInterval = drawElement(s, 0, 4*time.Millisecond, 16*time.Millisecond)

@@ -46,9 +46,9 @@ type Result struct {
 
 	Faults, Elections, SnapshotInstalls, SchedulerPanics int
 	Requests, Executions                                 int
-	// CongestedSteps counts the steps with a congested leader, and MutedPings the pings of gateways in the
+	// PartialSteps counts the steps that left a backlog, and MutedPings the pings of gateways in the
 	// relay mode for many gateways.
-	CongestedSteps, MutedPings int
+	PartialSteps, MutedPings int
 	// LargeResponses counts the whole responses of over half of maxOutputBytes that clients received.
 	LargeResponses int
 	// Moves counts the moves of tenants, and Redirects the requests that one shard sent on to another.
@@ -63,6 +63,8 @@ type Result struct {
 	Traffic [3][]Traffic
 	// AddedLatencies has, in ascending order, those of the completions from the second half of Scenario.Duration.
 	AddedLatencies []time.Duration
+	// Periods has what clients saw before, during and after Scenario.Overload.
+	Periods Periods
 }
 
 type simulation struct {
@@ -121,6 +123,7 @@ func Run(scenario Scenario) (result Result) {
 func (s *simulation) summarizeRun() Result {
 	result := s.result
 	result.AddedLatencies = s.listAddedLatencies()
+	result.Periods = s.summarizePeriods()
 	result.TraceHash, result.Simulated = s.traceHash, s.now
 	result.Moves = s.history.countMoves()
 	result.Requests, result.Executions = len(s.history.requests), len(s.history.executions)
@@ -254,6 +257,8 @@ func (s *simulation) runLoad() {
 	for index := range s.TenantCount {
 		s.offerLoad(protocol.TenantID(index + 1))
 	}
+	s.startProcessors()
+	s.startOverload()
 	s.startFaults()
 	s.changeAlias()
 	s.runFor(s.Duration + s.GatewayOutage)

@@ -70,7 +70,7 @@ func TestSeeds(t *testing.T) {
 	}
 	// A simulation that stops reaching these paths proves nothing about them.
 	assert.Positive(t, total.SnapshotInstalls)
-	assert.Positive(t, total.CongestedSteps)
+	assert.Positive(t, total.PartialSteps)
 	assert.Positive(t, total.MutedPings)
 	assert.Positive(t, total.SchedulerPanics)
 	assert.Positive(t, total.LargeResponses)
@@ -148,7 +148,7 @@ func addResult(total, added *simulation.Result) {
 	total.Faults += added.Faults
 	total.Elections += added.Elections
 	total.SnapshotInstalls += added.SnapshotInstalls
-	total.CongestedSteps += added.CongestedSteps
+	total.PartialSteps += added.PartialSteps
 	total.MutedPings += added.MutedPings
 	total.LargeResponses += added.LargeResponses
 	total.SchedulerPanics += added.SchedulerPanics
