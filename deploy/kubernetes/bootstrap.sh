@@ -36,6 +36,11 @@ spec:
     podAntiAffinity:
       requiredDuringSchedulingIgnoredDuringExecution:
         - {topologyKey: kubernetes.io/hostname, labelSelector: {matchLabels: {app: floorguard-seed}}}
+  topologySpreadConstraints:
+    - maxSkew: 1
+      topologyKey: topology.kubernetes.io/zone
+      whenUnsatisfiable: ScheduleAnyway
+      labelSelector: {matchLabels: {app: floorguard-seed}}
   containers:
     - {name: seed, image: "busybox:1.37", command: [sleep, "3600"], volumeMounts: [{name: data, mountPath: /volume}]}
   volumes: [{name: data, persistentVolumeClaim: {claimName: data-$guard}}]

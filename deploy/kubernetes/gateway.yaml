@@ -22,6 +22,11 @@ spec:
       securityContext: {runAsNonRoot: true, runAsUser: 65532, fsGroup: 65532, fsGroupChangePolicy: OnRootMismatch}
       # Longer than --drain-delay plus --drain-timeout plus 6 s.
       terminationGracePeriodSeconds: 620
+      topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: topology.kubernetes.io/zone
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector: {matchLabels: {app: floorguard, role: gateway}}
       containers:
         - name: gateway
           image: floorguard

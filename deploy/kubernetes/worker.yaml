@@ -25,9 +25,13 @@ spec:
       enableServiceLinks: false
       automountServiceAccountToken: false
       securityContext: {runAsNonRoot: true, runAsUser: 65532, fsGroup: 65532, fsGroupChangePolicy: OnRootMismatch}
-      # Longer than --shutdown-timeout plus --result-retention, plus the longer of the two for outages.
-      # Without the setting result_store, run "floorguard worker drain" before a scale-down.
-      terminationGracePeriodSeconds: 1820
+      # Longer than --drain-timeout, --shutdown-timeout and --result-retention, plus the longer of the last two for outages.
+      terminationGracePeriodSeconds: 2120
+      topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: topology.kubernetes.io/zone
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector: {matchLabels: {app: floorguard, role: worker}}
       containers:
         - name: worker
           image: floorguard
@@ -39,15 +43,20 @@ spec:
             - --listen=:7200
             - --advertise=[$(POD_IP)]:7200
             - --model=sim
+            - --zone=$(POD_ZONE)
             - --slots=16
             - --capacity-rps=100
             - --data-dir=/data
+            # On SIGTERM the worker drains itself, so it needs neither a preStop hook nor an admin token.
+            - --drain-timeout=5m
             - --ops-listen=:9100
           ports: [{name: ops, containerPort: 9100}]
           resources: {requests: {cpu: 250m, memory: 3Gi}}
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
+            # Kubernetes copies this label from the node since 1.35. Without it, the zone is unknown.
+            - {name: POD_ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
           # The AWS_* variables for the setting result_store.
           envFrom: [{secretRef: {name: result-store, optional: true}}]
           securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}

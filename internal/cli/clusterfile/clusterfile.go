@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/floorguard/floorguard/internal/base/atomicfile"
 	"github.com/floorguard/floorguard/internal/net/pki"
@@ -36,6 +37,8 @@ type File struct {
 	// APIKeys maps each tenant of a development cluster to one of its keys.
 	APIKeys map[string]string `json:"api_keys,omitempty"`
 	Nodes   []Node            `json:"nodes"`
+	// Successors are the worker processes that a benchmark may start in place of those in Nodes.
+	Successors []Node `json:"successors,omitempty"`
 }
 
 // Node is one process.
@@ -59,6 +62,8 @@ type Node struct {
 	ExecutionLog string `json:"execution_log,omitempty"`
 	// Workers names the workers that a worker process hosts.
 	Workers []string `json:"workers,omitempty"`
+	// Replaces names the node that one of File.Successors replaces.
+	Replaces string `json:"replaces,omitempty"`
 }
 
 // Read parses the file at path, or the cluster.json inside it if path is a directory.
@@ -106,6 +111,14 @@ func (f *File) FindNode(name string) *Node {
 		if f.Nodes[index].Name == name {
 			return &f.Nodes[index]
 		}
+	}
+	return nil
+}
+
+// FindSuccessor returns the node that replaces the one with the given name, or nil.
+func (f *File) FindSuccessor(name string) *Node {
+	if index := slices.IndexFunc(f.Successors, func(node Node) bool { return node.Replaces == name }); index >= 0 {
+		return &f.Successors[index]
 	}
 	return nil
 }

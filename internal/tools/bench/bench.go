@@ -76,6 +76,9 @@ func (b *Bench) runAndCollect(ctx context.Context, s *scenario.Scenario) (err er
 	} else if b.Cluster == nil && s.Cluster.RequiresBackend && b.Backend == "" {
 		return scenario.ErrBackendRequired
 	}
+	if b.Cluster != nil && s.ReplacesWorkers() {
+		return errors.New("the action replace needs a cluster that bench starts: omit --cluster")
+	}
 	if s.Client.Balancer != scenario.BalancerNone && s.Client.Protocol == scenario.ProtocolHTTP2 {
 		return errors.New("client.balancer needs protocol http1: the HAProxy configuration refuses HTTP/2")
 	}
@@ -122,6 +125,7 @@ func (b *Bench) startCluster(ctx context.Context, s *scenario.Scenario) (*devclu
 		Zones: shape.Zones, Workers: shape.Workers, WorkersPerProcess: shape.WorkersPerProcess,
 		Slots: shape.Slots, CapacityRPS: shape.CapacityRPS, ServiceTimeMS: shape.ServiceTimeMs, Backend: b.Backend,
 		AllowSharedCache: b.AllowSharedCache, Batching: shape.Batching, CapacityTokens: shape.CapacityTokens,
+		HasSuccessors:  s.ReplacesWorkers(),
 		ExtraArguments: shape.Arguments, ExtraEnvironment: shape.Environment, ExecutionLogs: true, Warnings: b.Progress,
 	}
 	if err := b.tuneOversubscribedCluster(ctx, &options); err != nil {

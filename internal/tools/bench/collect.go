@@ -77,7 +77,7 @@ func exportAudit(ctx context.Context, log *audit.Log, query audit.Query, path st
 
 // linkExecutionLogs keeps the logs that were copied into the directory from other machines.
 func (b *Bench) linkExecutionLogs() error {
-	for _, node := range b.Cluster.ListNodes(pki.RoleWorker) {
+	for _, node := range append(b.Cluster.ListNodes(pki.RoleWorker), b.Cluster.Successors...) {
 		if _, err := os.Stat(node.ExecutionLog); err != nil {
 			continue
 		}

@@ -62,14 +62,23 @@ func (b *Bench) runPart(ctx context.Context, part int, processes injector.Proces
 	}
 	start := time.UnixMicro(run.Start)
 	observations := injector.Run(ctx, injector.Config{
-		Scenario:   plan.Scenario,
-		Start:      start,
-		Cluster:    b.Cluster,
-		Processes:  processes,
-		FirstPart:  part == 0,
-		GetGroup:   monitor.getGroup,
-		MoveTenant: monitor.client.MoveTenant,
-		Announce:   func(text string) { b.printProgress("%6.1f s  fault: %s", time.Since(start).Seconds(), text) },
+		Scenario:       plan.Scenario,
+		Start:          start,
+		Cluster:        b.Cluster,
+		Processes:      processes,
+		FirstPart:      part == 0,
+		GetGroup:       monitor.getGroup,
+		MoveTenant:     monitor.client.MoveTenant,
+		StartSuccessor: b.ownCluster.StartSuccessor,
+		DrainWorkers: func(ctx context.Context, names []string) error {
+			request := admin.DrainRequest{Drained: true}
+			request.Names = names
+			if _, err := client.SetWorkersDrained(ctx, request); err != nil {
+				return err
+			}
+			return client.WaitUntilWorkersIdle(ctx, names)
+		},
+		Announce: func(text string) { b.printProgress("%6.1f s  fault: %s", time.Since(start).Seconds(), text) },
 	})
 	if err := group.Wait(); err != nil {
 		return err

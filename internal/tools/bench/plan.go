@@ -301,6 +301,10 @@ func describeWorkers(run *history.Run, cluster *clusterfile.File, status *admin.
 			}
 		}
 		nodes = append(nodes, process)
+		if successor := cluster.FindSuccessor(node.Name); successor != nil {
+			nodes = append(nodes, history.WorkerNode{Name: successor.Name, Model: process.Model, Workers: process.Workers,
+				SurgeRPS: process.CapacityRPS})
+		}
 	}
 	return nodes
 }

@@ -180,6 +180,7 @@ func (t *timeline) getCapacityBounds(start, end int64) (lower, upper int) {
 	// Without a majority nothing can remove a worker.
 	canExpire := !t.noControl.overlaps(start-leaseBound, end)
 	for node, spans := range t.workers {
+		upper += t.run.Workers[node].SurgeRPS
 		if spans.overlaps(start-recoveryAllowance, end) {
 			lower -= t.run.Workers[node].CapacityRPS
 		}

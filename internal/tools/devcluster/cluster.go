@@ -178,7 +178,7 @@ func (c *Cluster) stopNodes(timeout time.Duration) error {
 		if roles[0] == pki.RoleGuard {
 			group.SetLimit(1) // Otherwise a leader waits for a handover to a guard that is also stopping.
 		}
-		for _, node := range c.file.Nodes {
+		for _, node := range slices.Concat(c.file.Nodes, c.file.Successors) {
 			if child := c.processes[node.Name]; child != nil && slices.Contains(roles, node.Role) {
 				group.Go(func() error { return child.terminate(timeout) })
 			}

@@ -71,14 +71,14 @@ func (l layout) buildNodes() ([]clusterfile.Node, error) {
 	var nodes []clusterfile.Node
 	for _, role := range pki.Roles {
 		for index := range l.countNodes(role) {
-			nodes = append(nodes, l.buildNode(role, index))
+			nodes = append(nodes, l.buildNode(role, index, ""))
 		}
 	}
 	return nodes, nil
 }
 
-func (l layout) buildNode(role pki.Role, index int) clusterfile.Node {
-	name := formatNodeName(role, index)
+func (l layout) buildNode(role pki.Role, index int, nameSuffix string) clusterfile.Node {
+	name := formatNodeName(role, index) + nameSuffix
 	opsAddress := l.state.Addresses[name+"/ops"]
 	node := clusterfile.Node{
 		Name:    name,
@@ -86,6 +86,9 @@ func (l layout) buildNode(role pki.Role, index int) clusterfile.Node {
 		Address: l.state.Addresses[name+"/listen"],
 		OpsURL:  "http://" + opsAddress,
 		LogFile: l.getPath(name, logFileName),
+	}
+	if nameSuffix != "" {
+		node.Replaces = formatNodeName(role, index)
 	}
 	if zoneCount := l.state.Settings.Zones; zoneCount > 0 {
 		node.Zone = string(zoneNames[index%zoneCount])
@@ -130,7 +133,8 @@ func (l layout) buildNode(role pki.Role, index int) clusterfile.Node {
 			argv = append(argv, "--fault", l.options.LearnerFault)
 		}
 	}
-	node.Argv = clusterfile.OverrideFlags(argv, l.options.ExtraArguments[string(role)], l.options.ExtraArguments[name])
+	node.Argv = clusterfile.OverrideFlags(argv, l.options.ExtraArguments[string(role)],
+		l.options.ExtraArguments[formatNodeName(role, index)])
 	return node
 }
 

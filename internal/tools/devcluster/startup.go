@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -113,9 +114,14 @@ func (c *Cluster) prepareFiles() error {
 	if err != nil {
 		return err
 	}
+	successors, err := c.buildSuccessors()
+	if err != nil {
+		return err
+	}
 	c.file = clusterfile.File{
-		Nodes:  nodes,
-		CAFile: filepath.Join(directory, provision.AuthorityDirectoryName, pki.AuthorityFileName),
+		Successors: successors,
+		Nodes:      nodes,
+		CAFile:     filepath.Join(directory, provision.AuthorityDirectoryName, pki.AuthorityFileName),
 	}
 	// The existence of cluster.json means that requests can be served.
 	if err := os.Remove(c.GetFilePath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -137,7 +143,7 @@ func (c *Cluster) prepareFiles() error {
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentIssues)
 	operator := clusterfile.Node{Name: clusterfile.OperatorName, Role: pki.RoleOperator}
-	for _, node := range append([]clusterfile.Node{operator}, nodes...) {
+	for _, node := range slices.Concat([]clusterfile.Node{operator}, nodes, successors) {
 		group.Go(func() error {
 			credentialsDirectory := c.getPath(node.Name, provision.CredentialsDirectoryName)
 			if _, err := pki.Load(credentialsDirectory); err == nil {

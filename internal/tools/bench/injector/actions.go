@@ -96,9 +96,10 @@ var actions = map[scenario.Action]action{
 		inject:    doNothing,
 		revert:    resumeNode,
 	},
-	scenario.ActionMove:   {}, // It acts on no node: see moveTenant.
-	scenario.ActionResume: {aspect: aspectPause, local: true},
-	scenario.ActionSet:    {aspect: aspectSetting, getEffect: getSettingEffect, inject: putFault, revert: clearFault},
+	scenario.ActionMove:    {}, // It acts on no node: see moveTenant.
+	scenario.ActionReplace: {}, // See replaceWorkers.
+	scenario.ActionResume:  {aspect: aspectPause, local: true},
+	scenario.ActionSet:     {aspect: aspectSetting, getEffect: getSettingEffect, inject: putFault, revert: clearFault},
 
 	scenario.ActionDamage: {
 		aspect:    aspectProcess,

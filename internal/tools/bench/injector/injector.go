@@ -42,6 +42,9 @@ type Config struct {
 	GetGroup func(ctx context.Context, shard int) (Group, error)
 	// MoveTenant returns once the tenant is on the shard.
 	MoveTenant func(ctx context.Context, tenant string, shard int) error
+	// StartSuccessor starts one of Cluster.Successors, and DrainWorkers returns once the workers have no ticket.
+	StartSuccessor func(clusterfile.Node) error
+	DrainWorkers   func(ctx context.Context, names []string) error
 	// Announce receives a line for each fault and each reversal.
 	Announce func(text string)
 }
@@ -148,6 +151,10 @@ func (i *injector) runFault(ctx context.Context, fault scenario.Fault, number in
 		return
 	}
 	if !wait.Sleep(ctx, time.Until(due)) {
+		return
+	}
+	if fault.Action == scenario.ActionReplace {
+		i.replaceWorkers(ctx, fault, nodes, end)
 		return
 	}
 	i.Announce(fmt.Sprintf("%s on %s", label, describeNodes(fault.Target, nodes)))

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -43,6 +44,8 @@ const (
 	ActionResume Action = "resume"
 	// ActionMove moves the tenant in Target to Shard. It is not reverted.
 	ActionMove Action = "move"
+	// ActionReplace replaces the target's worker processes by ones with new names and disks, in the order in Value.
+	ActionReplace Action = "replace"
 )
 
 // Actions lists every action.
@@ -62,6 +65,7 @@ var Actions = []Action{
 	ActionRestart,
 	ActionResume,
 	ActionMove,
+	ActionReplace,
 }
 
 // The values of a damage. The written part of a file ends at its last byte other than zero.
@@ -76,6 +80,14 @@ const (
 	DamageZeroTail = "zero-tail"
 	// DamageRemove removes the file or directory.
 	DamageRemove = "remove"
+)
+
+// The values of a replacement.
+const (
+	// ReplaceDrain starts the successors, drains the workers with one command, and stops them.
+	ReplaceDrain = "drain"
+	// ReplaceStop stops the workers, which need --drain-timeout, and starts the successors later.
+	ReplaceStop = "stop"
 )
 
 // The values of a rollback.
@@ -138,6 +150,13 @@ func (s *Scenario) MovesTenant(name string) bool {
 		}
 	}
 	return false
+}
+
+// ReplacesWorkers reports whether a fault is an ActionReplace.
+func (s *Scenario) ReplacesWorkers() bool {
+	return slices.ContainsFunc(s.Phases, func(phase Phase) bool {
+		return slices.ContainsFunc(phase.Faults, func(fault Fault) bool { return fault.Action == ActionReplace })
+	})
 }
 
 // GetStarvedShare returns the Value of a starvation, or 0 if it is no number.

@@ -222,6 +222,8 @@ func (f *Fault) validate(v validator, phaseDuration time.Duration) {
 			"must be a pattern within the data directory, such as shard-0/hot/*.wal, got %q",
 			f.Files,
 		)
+	case ActionReplace:
+		requireOneOf(v, "value", f.Value, ReplaceDrain, ReplaceStop)
 	case ActionRollback:
 		requireOneOf(v, "value", f.Value, RollbackData, RollbackMachine)
 	case ActionPartition:

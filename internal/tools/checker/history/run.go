@@ -93,6 +93,8 @@ type WorkerNode struct {
 	CapacityRPS    int    `json:"capacity_rps"`
 	CapacityTokens int    `json:"capacity_tokens_per_second,omitempty"`
 	Slots          int    `json:"slots"`
+	// SurgeRPS is the capacity of a process that replaces another, which keeps counting in its place.
+	SurgeRPS int `json:"surge_rps,omitempty"`
 }
 
 // Limits are the cluster's settings that the promises refer to, and the run's own tolerances.
