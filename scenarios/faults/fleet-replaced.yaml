@@ -9,7 +9,7 @@ cluster:
   slots: 2
   capacity_rps: 1
   service_time_ms: 600
-  arguments: {worker: [--drain-timeout, 1m]}
+  arguments: {worker: [--drain-timeout, 1m, --result-retention, 3s]}   # for the results of clients that have left
 
 tenants:
   - name: assured
@@ -25,10 +25,10 @@ tenants:
 phases:
   - {name: before, duration: 3s}
   - name: drain
-    duration: 8s
+    duration: 10s
     faults: [{at: 300ms, action: replace, target: zone-a, value: drain}]
   - name: stop
-    duration: 12s
+    duration: 15s
     faults:
       - {at: 300ms, action: replace, target: zone-b, value: stop}
       - {at: 300ms, action: replace, target: zone-c, value: stop}

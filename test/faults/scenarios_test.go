@@ -79,7 +79,7 @@ func TestLongScenarios(t *testing.T) {
 		t.Skip("pass -long to run these")
 	}
 	t.Parallel()
-	for _, name := range []string{"majority-lost-for-minutes", "gateway-paused", "gateway-resumes", "connection-limit", "workers", "clocks", "clock-steps-with-failover", "five-guards", "guard-followers", "floor-over-64-gateways"} {
+	for _, name := range []string{"majority-lost-for-minutes", "gateway-paused", "gateway-resumes", "connection-limit", "workers", "clocks", "clock-steps-with-failover", "five-guards", "guard-followers", "floor-over-64-gateways", "fleet-replaced"} {
 		t.Run(name, func(t *testing.T) { runScenario(t, name) })
 	}
 }
