@@ -12,7 +12,6 @@ import (
 	"github.com/floorguard/floorguard/internal/guard"
 	"github.com/floorguard/floorguard/internal/guard/admin"
 	"github.com/floorguard/floorguard/internal/guard/shard"
-	learnerclient "github.com/floorguard/floorguard/internal/learner/client"
 	"github.com/floorguard/floorguard/internal/net/eventloop"
 	"github.com/floorguard/floorguard/internal/net/pki"
 )
@@ -59,12 +58,8 @@ func newGuardCommand() *cobra.Command {
 		guard.DefaultCoalesceInterval,
 		"decide in steps this far apart under load, to save CPU; 0 disables",
 	)
-	flags.DurationVar(
-		&config.LearnerBudget,
-		"learner-budget",
-		learnerclient.DefaultBudget,
-		"longest time that a decision waits for the learner",
-	)
+	flags.Duration("learner-budget", 0, "")
+	_ = flags.MarkDeprecated("learner-budget", "no request waits for the learner") // The flag exists.
 	flags.Uint64Var(
 		&config.MinDiskFreeBytes,
 		"min-disk-free-bytes",
@@ -90,8 +85,8 @@ func newGuardCommand() *cobra.Command {
 		if config.CoalesceInterval < 0 || config.CoalesceInterval > eventloop.MaxInterval {
 			return fmt.Errorf("invalid --coalesce-interval %s: expected 0 to %s", config.CoalesceInterval, eventloop.MaxInterval)
 		}
-		if config.GenerationSize < 1 || config.GenerationSize > shard.DefaultGenerationSize || config.LearnerBudget <= 0 {
-			return errors.New("--request-ids-in-memory must be from 1 to 250000, and --learner-budget positive")
+		if config.GenerationSize < 1 || config.GenerationSize > shard.DefaultGenerationSize {
+			return errors.New("--request-ids-in-memory must be from 1 to 250000")
 		}
 		if config.SegmentBytes < 64<<10 || config.SegmentBytes > 64<<20 {
 			return errors.New("--segment-bytes must be from 65536 to 67108864")

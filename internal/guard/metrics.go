@@ -157,7 +157,13 @@ func (n *Node) collectModels(w metricWriter) {
 		w.writeGauge("reserved_rps", "Sum of the reservations.", float64(model.GetReservedSumRPS()), "model", model.Name)
 		w.writeGauge("live_capacity_tokens_per_second", "Declared capacity of the live workers, in weighted tokens.",
 			float64(model.LiveCapacityTokens), "model", model.Name)
-		w.writeGauge("floor_sum_tokens_per_second", "Sum of the token floors.", float64(model.FloorSumTokens), "model", model.Name)
+		w.writeGauge(
+			"floor_sum_tokens_per_second",
+			"Sum of the token floors.",
+			float64(model.FloorSumTokens),
+			"model",
+			model.Name,
+		)
 		w.writeGauge(
 			"shortfall_rps",
 			"Floors that live capacity does not cover.",

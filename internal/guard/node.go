@@ -41,11 +41,10 @@ type Config struct {
 	Moved         bool
 	ListenAddress string
 	// Peers are guard addresses to ask for the member list when the disk has none.
-	Peers         []string
-	Learners      []string
-	LearnerBudget time.Duration
+	Peers    []string
+	Learners []string
 	// CoalesceInterval paces the reads from gateways under load, and so the steps; 0 disables pacing. Whatever its size,
-	// a step costs a learner call, a sync on every replica and a packet to each gateway in it
+	// a step costs a sync on every replica and a packet to each gateway in it
 	// (journal/guard-throughput.md).
 	CoalesceInterval time.Duration
 	// MinDiskFreeBytes is the free space below which best-effort traffic is shed.

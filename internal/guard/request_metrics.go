@@ -51,7 +51,15 @@ func collectRequests(w metricWriter, group, model string, counts *stats.RequestC
 			[]string{"group", group, "model", model, "class", name})
 		w <- prometheus.MustNewConstHistogram(description, total, counts.Latency[class].Sum.Seconds(), buckets)
 	}
-	w.writeCounter("completed_total", "Tickets completed.", counts.Outcomes[protocol.CodeNone], "group", group, "model", model)
+	w.writeCounter(
+		"completed_total",
+		"Tickets completed.",
+		counts.Outcomes[protocol.CodeNone],
+		"group",
+		group,
+		"model",
+		model,
+	)
 	for cause := protocol.CodeOverloaded; cause < protocol.CodeCount; cause++ {
 		switch labels := []string{"group", group, "model", model, "code", cause.String()}; {
 		case cause < protocol.CodeGuardUnavailable:

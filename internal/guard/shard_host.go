@@ -68,7 +68,7 @@ func newShardHost(node *Node, id protocol.ShardID) (*shardHost, error) {
 	}
 	host.learner = learnerclient.New(
 		learnerclient.Config{Addresses: config.Learners, Credentials: config.Credentials, Shard: id,
-			Logger: host.logger, Budget: config.LearnerBudget},
+			Logger: host.logger},
 	)
 	stateConfig := shardhost.Config{
 		NewLeaderConfig: func() shard.Config {

@@ -87,17 +87,16 @@ func connectClient(t *testing.T, authority *pkitest.Authority, address string) *
 			Addresses:   []string{address},
 			Credentials: authority.Issue(pki.RoleGuard, "guard"),
 			Logger:      testLogger,
-			Budget:      testTimeout,
 		},
 	)
 	t.Cleanup(guard.Close)
-	require.Eventually(t, guard.IsAvailable, testTimeout, pollInterval)
+	require.Eventually(t, func() bool { return guard.ListLinkStates()[0].IsConnected }, testTimeout, pollInterval)
 	return guard
 }
 
-func getProposal(guard *client.Client, timeout time.Duration) protocol.Proposal {
+func getProposal(guard *client.Client) protocol.Proposal {
 	proposals := make([]protocol.Proposal, 1)
-	guard.Propose(time.Now().Add(timeout), []protocol.Features{testFeatures}, proposals)
+	guard.Propose([]protocol.Features{testFeatures}, proposals)
 	return proposals[0]
 }
 
@@ -115,7 +114,7 @@ func publishOutcomes(guard *client.Client) {
 
 func waitUntilTrained(t *testing.T, guard *client.Client) {
 	require.Eventually(t, func() bool {
-		p := getProposal(guard, testTimeout)
+		p := getProposal(guard)
 		return p.Admit && p.Class == protocol.Assured && p.Workers[0] == fastWorker &&
 			(p.Median-25*time.Millisecond).Abs() < 5*time.Millisecond
 	}, testTimeout, pollInterval)
@@ -188,14 +187,20 @@ func TestFaultsSwitchAtRunTime(t *testing.T) {
 	authority := pkitest.NewAuthority(t)
 	started := startLearner(t, authority, Config{Fault: "refuse-all", EnableFaultInjection: true})
 	guard := connectClient(t, authority, started.address)
-	proposal := getProposal(guard, testTimeout)
-	assert.True(t, proposal.Present && !proposal.Admit)
+	guard.Publish(protocol.Feed{Workers: testWorkers})
+	waitForProposal := func(isPresent, admits bool) {
+		require.Eventually(t, func() bool {
+			proposal := getProposal(guard)
+			return proposal.Present == isPresent && proposal.Admit == admits
+		}, testTimeout, pollInterval)
+	}
+	waitForProposal(true, false)
 	assert.Equal(t, http.StatusBadRequest, started.callOps(http.MethodPut, "/fault", "unknown").Code)
 	for _, text := range []string{"hang", "delay=1h"} {
 		require.Equal(t, http.StatusOK, started.callOps(http.MethodPut, "/fault", text).Code)
-		assert.False(t, getProposal(guard, 30*time.Millisecond).Present, text)
+		waitForProposal(false, false)
 		require.Equal(t, http.StatusOK, started.callOps(http.MethodPut, "/fault", "none").Code)
-		assert.True(t, getProposal(guard, testTimeout).Admit, text)
+		waitForProposal(true, true)
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"time"
 
@@ -52,7 +51,7 @@ func (s *server) Advise(stream learnerv1.LearnerService_AdviseServer) error {
 	}
 }
 
-// handleRequest trains after it has responded, so that training is outside the time budget.
+// handleRequest trains after it has responded, so that training does not delay the answer.
 func (s *session) handleRequest(request *learnerv1.AdviseRequest) error {
 	if err := s.server.waitForFault(s.stream.Context(), request.Sequence != 0); err != nil {
 		return err
@@ -86,7 +85,6 @@ func (s *session) handleRequest(request *learnerv1.AdviseRequest) error {
 		if !request.Probe {
 			s.server.metrics.recordBatch(s.proposals, time.Since(receivedAt))
 		}
-		runtime.Gosched() // gRPC's writer then runs on this thread, and waits for no other to wake up
 	}
 
 	advised.mutex.Lock()
@@ -143,7 +141,7 @@ func (s *server) waitForFault(ctx context.Context, needsResponse bool) error {
 }
 
 // corruptResponse makes one response in four malformed. The rest get past the
-// client's validation and its circuit breaker, and so reach the scheduler.
+// client's validation, and so reach the scheduler.
 func corruptResponse(response *learnerv1.AdviseResponse) {
 	switch rand.IntN(12) {
 	case 0:

@@ -38,11 +38,6 @@ var (
 		"none mislabel=0.3 refuse-all hotspot garbage hang kill pause delay=1ms delay=3ms delay=500ms",
 		"faults of TestLearnerBudget",
 	)
-	guardLearnerBudget = flag.Duration(
-		"learner-budget",
-		learnerBudget,
-		"the guards' --learner-budget; a larger one must violate P8",
-	)
 )
 
 // At -scale 1, the client and the model server allocate reservedBytesPerScale in about 10 s.

@@ -88,10 +88,9 @@ func startLocalCluster(t *testing.T, plan *Plan, backend *Backend) *localCluster
 
 	guards, learnerAddress := strings.Join(guardAddresses, ","), c.allocateAddress()
 	c.guardFlags = fmt.Sprintf(
-		"--peers %s --learners %s --learner-budget %s --request-ids-in-memory 1024 --segment-bytes 262144 --enable-fault-injection",
+		"--peers %s --learners %s --request-ids-in-memory 1024 --segment-bytes 262144 --enable-fault-injection",
 		guards,
 		learnerAddress,
-		*guardLearnerBudget,
 	)
 	c.addNode("learner", "learner", "learner --enable-fault-injection --listen "+learnerAddress)
 	for i := range 3 {

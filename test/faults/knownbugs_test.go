@@ -76,7 +76,3 @@ func TestSixHundredFortyGatewaysKeepEveryPromise(t *testing.T) {
 func TestSlowdownOfWorkersDelaysNoRequest(t *testing.T) {
 	knownbug.ExpectIntermittentFailure(t, "in 1 of 30 runs", assertNoPromiseFails("scenarios/latency/slow-workers.yaml"))
 }
-
-func TestSlowLearnerDelaysNoRequestBeyondItsBudget(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, idleCores, assertNoPromiseFails(getBugScenarioPath("slow-learner")))
-}

@@ -6,12 +6,14 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// An admission waits for half of the open call and for its own. An outcome that waited too would add at least a call.
-func TestOutcomeDoesNotWaitForTheLearner(t *testing.T) {
+func TestNoRequestWaitsForTheLearner(t *testing.T) {
 	const learnerDelayMs = 300.0
 	medianMs := runScenarioFile(t, "testdata/slow-learner-outcomes.yaml").Phases[0].AddedLatencyMs.P50
-	require.Greater(t, medianMs, learnerDelayMs, "the learner was not asked")
-	require.Less(t, medianMs, 2.5*learnerDelayMs)
+	require.Less(t, medianMs, learnerDelayMs/4)
+}
+
+func TestSlowLearnerDelaysNoRequestBeyondItsBudget(t *testing.T) {
+	assertNoPromiseFails("test/faults/testdata/slow-learner-moves.yaml")(t)
 }
 
 func TestLearnerWithinItsBudgetKeepsEveryPromise(t *testing.T) {

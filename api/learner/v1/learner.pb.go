@@ -2,6 +2,7 @@
 //
 // The learner is the gRPC server. Each shard replica keeps one Advise stream over mutual
 // TLS. While it leads, it sends request features and a training feed, and receives proposals.
+// No request waits for its answer, which is applied to the next requests like it.
 // Proposals are advice: the guard checks each one and may override it.
 //
 // Tables are columnar. The repeated fields of a table have one element per row
@@ -100,8 +101,8 @@ type AdviseRequest struct {
 	Feeds []*Feed `protobuf:"bytes,3,rep,name=feeds,proto3" json:"feeds,omitempty"`
 	// The requests to decide, at most 4096.
 	Features *Features `protobuf:"bytes,4,opt,name=features,proto3" json:"features,omitempty"`
-	// Set when the circuit breaker replays an old batch to measure the response
-	// time. Answer it like any other batch; none of its requests will run.
+	// Set when the rows repeat earlier requests, or are examples of tenant 0, to renew
+	// old answers. Answer it like any other batch; none of its requests will run.
 	Probe         bool `protobuf:"varint,5,opt,name=probe,proto3" json:"probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -2,6 +2,7 @@
 //
 // The learner is the gRPC server. Each shard replica keeps one Advise stream over mutual
 // TLS. While it leads, it sends request features and a training feed, and receives proposals.
+// No request waits for its answer, which is applied to the next requests like it.
 // Proposals are advice: the guard checks each one and may override it.
 //
 // Tables are columnar. The repeated fields of a table have one element per row

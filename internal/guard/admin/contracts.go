@@ -102,8 +102,11 @@ func buildContractReport(contract *stats.Contract) contractReport {
 			unknownCount, stats.HealthWindowCount))
 	}
 	if tokens := &contract.Recent.Tokens; float64(tokens.SlowStreams) > maxSlowStreamRatio*float64(tokens.RatedStreams) {
-		report.Misses = append(report.Misses, fmt.Sprintf("%d of %d streams were below min_output_tokens_per_second in the last %d s",
-			tokens.SlowStreams, tokens.RatedStreams, stats.HealthWindowCount))
+		report.Misses = append(
+			report.Misses,
+			fmt.Sprintf("%d of %d streams were below min_output_tokens_per_second in the last %d s",
+				tokens.SlowStreams, tokens.RatedStreams, stats.HealthWindowCount),
+		)
 	}
 	if contract.IsMissingDeadlines() && contract.IsIdle() {
 		report.IdleMiss = fmt.Sprintf("%d of its last %d conforming requests, at %s, were late or failed, "+
@@ -167,15 +170,26 @@ func listContracts(current *catalog.Catalog, shardReports []replicaReport) []Con
 		case contract.GetReservedRate() >= contract.GetFloorRate():
 			add(&contract, "reserved", "")
 		case model.GetShortfallRPS() > 0:
-			add(&contract, "shortfall",
-				fmt.Sprintf("live capacity of %d requests/s is below the floors of %d", model.LiveCapacityRPS, model.GetFloorSumRPS()))
+			add(
+				&contract,
+				"shortfall",
+				fmt.Sprintf(
+					"live capacity of %d requests/s is below the floors of %d",
+					model.LiveCapacityRPS,
+					model.GetFloorSumRPS(),
+				),
+			)
 		default:
 			add(&contract, "scheduled", "the increase waits for other shards to release capacity")
 		}
 	}
 	for _, contract := range current.ListContracts() {
 		if inForce.FindContract(contract.Tenant, contract.Model) == nil {
-			add(&contract, "scheduled", "takes effect at "+max(latest.From, contract.StartsAt).Start().UTC().Format(time.RFC3339))
+			add(
+				&contract,
+				"scheduled",
+				"takes effect at "+max(latest.From, contract.StartsAt).Start().UTC().Format(time.RFC3339),
+			)
 		}
 	}
 	return contracts

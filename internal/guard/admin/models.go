@@ -22,12 +22,19 @@ func applyModels(body ApplyRequest, applyTenants control.Command) control.Comman
 			}
 			specs[index] = newModelSpec(&model)
 		}
-		return control.ApplyModels(specs, body.Prune && body.Models != nil, func(_ *catalog.Catalog, _ *catalog.Change) error {
-			if err := checkContractPools(body, current.Apply(&catalog.Change{ListedModels: change.ListedModels})); err != nil {
-				return err
-			}
-			return applyTenants(current, change)
-		})(current, change)
+		return control.ApplyModels(
+			specs,
+			body.Prune && body.Models != nil,
+			func(_ *catalog.Catalog, _ *catalog.Change) error {
+				if err := checkContractPools(body, current.Apply(&catalog.Change{ListedModels: change.ListedModels})); err != nil {
+					return err
+				}
+				return applyTenants(current, change)
+			},
+		)(
+			current,
+			change,
+		)
 	}
 }
 

@@ -70,7 +70,11 @@ func TestModelStaysPrivateUnlessAFileOpensIt(t *testing.T) {
 	current = mustApplyFile(t, current, "tenants: [{name: acme}]", false)
 	require.Equal(t, []string{"llama", "latest"}, current.ListModelNames(current.FindTenant("acme").ID))
 	pruned := mustApplyFile(t, current, "{models: [], tenants: []}", true)
-	require.Equal(t, []string{`model "next" was private, and every tenant can now use it`}, listModelWarnings(current, pruned))
+	require.Equal(
+		t,
+		[]string{`model "next" was private, and every tenant can now use it`},
+		listModelWarnings(current, pruned),
+	)
 }
 
 func TestRedefinedAdapterKeepsItsOldDefinitionForOpenTickets(t *testing.T) {

@@ -50,7 +50,7 @@ func listLearners(shardReports []replicaReport) []NodeHealth {
 			case previous == NodeDown:
 			case !link.IsConnected:
 				byAddress[link.Address] = NodeHealth{link.Address, NodeDown, "unreachable from " + group}
-			case link.IsBreakerOpen:
+			case link.IsAvoided:
 				byAddress[link.Address] = NodeHealth{link.Address, NodeAvoided, "late or malformed answers to " + group}
 			case previous == "":
 				byAddress[link.Address] = NodeHealth{Name: link.Address, State: NodeLive}

@@ -28,12 +28,12 @@ func TestGatewayIsLiveIfAnyGuardHasARecentPingOnAnOpenConnection(t *testing.T) {
 
 func TestLearnerHasTheWorstStateOfAnyShard(t *testing.T) {
 	first := replicaReport{Group: 1, Learners: []learnerclient.LinkState{
-		{Address: "a:1"}, {Address: "b:1", IsConnected: true, IsBreakerOpen: true}, {Address: "c:1", IsConnected: true}}}
+		{Address: "a:1"}, {Address: "b:1", IsConnected: true, IsAvoided: true}, {Address: "c:1", IsConnected: true}}}
 	second := replicaReport{Group: 2, Learners: []learnerclient.LinkState{
 		{
-			Address:       "a:1",
-			IsConnected:   true,
-			IsBreakerOpen: true,
+			Address:     "a:1",
+			IsConnected: true,
+			IsAvoided:   true,
 		},
 		{Address: "b:1", IsConnected: true},
 		{Address: "c:1", IsConnected: true},

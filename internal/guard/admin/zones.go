@@ -109,8 +109,16 @@ func (g groupVoters) checkZoneLoss(zone string) (Verdict, string) {
 	} else if 2*(certainCount+unzonedCount) <= len(g.voters) {
 		verdict, certainCount = VerdictNo, certainCount+unzonedCount
 	}
-	return verdict, fmt.Sprintf("%s would leave %s %d of its %d voters",
-		control.DescribeZoneLoss(zone, verdict == VerdictUnknown), protocol.GetGroupName(g.group), certainCount, len(g.voters))
+	return verdict, fmt.Sprintf(
+		"%s would leave %s %d of its %d voters",
+		control.DescribeZoneLoss(
+			zone,
+			verdict == VerdictUnknown,
+		),
+		protocol.GetGroupName(g.group),
+		certainCount,
+		len(g.voters),
+	)
 }
 
 func buildZoneReport(current *catalog.Catalog, reports map[uint32][]replicaReport, listsContracts bool) ZoneReport {

@@ -21,7 +21,13 @@ func newZonedCatalog(guardZones, workerZones string, floorRPS uint32, survival c
 	for index, zone := range strings.Split(guardZones, "") {
 		member := catalog.Member{ID: uint64(index + 1), Name: "guard-" + string(rune('1'+index)), ControlVoter: true}
 		member.Zone = strings.Trim(zone, "-")
-		change.Members, change.Shards[0].Replicas = append(change.Members, member), append(change.Shards[0].Replicas, member.ID)
+		change.Members, change.Shards[0].Replicas = append(
+			change.Members,
+			member,
+		), append(
+			change.Shards[0].Replicas,
+			member.ID,
+		)
 	}
 	for index, zone := range strings.Split(workerZones, "") {
 		change.Workers = append(change.Workers, catalog.Worker{ID: protocol.WorkerID(index + 1), ModelID: 1,
@@ -77,5 +83,9 @@ func TestReplicaThatIsDownDoesNotCountTowardSurvival(t *testing.T) {
 func TestReplacementOfAGuardMustKeepItsZone(t *testing.T) {
 	current := newZonedCatalog("abca", "abc", 100, catalog.SurvivalZone)
 	assert.NoError(t, checkRemovalSurvival(current, listGroupNumbers(current), 1))
-	assert.ErrorContains(t, checkRemovalSurvival(current, listGroupNumbers(current), 2), `zone "a" would leave control 1 of`)
+	assert.ErrorContains(
+		t,
+		checkRemovalSurvival(current, listGroupNumbers(current), 2),
+		`zone "a" would leave control 1 of`,
+	)
 }

@@ -54,7 +54,11 @@ func (s *ContractSpec) check() error {
 }
 
 // buildContract returns the contract without a reservation. previous, which may be nil, is the one that it replaces.
-func (s *ContractSpec) buildContract(next *catalog.Catalog, key catalog.Contract, previous *catalog.Contract) catalog.Contract {
+func (s *ContractSpec) buildContract(
+	next *catalog.Catalog,
+	key catalog.Contract,
+	previous *catalog.Contract,
+) catalog.Contract {
 	contract := catalog.Contract{
 		Tenant: key.Tenant, Model: key.Model, FloorRPS: s.FloorRPS, FloorTokens: s.FloorTokens, Deadline: s.Deadline,
 		MaxRequestBytes:  cmp.Or(s.MaxRequestBytes, catalog.DefaultMaxRequestBytes),
@@ -108,7 +112,10 @@ func buildContracts(current *catalog.Catalog, change *catalog.Change, specs []Te
 	}
 	// The sort is stable, so a contract from specs precedes and replaces its previous version.
 	slices.SortStableFunc(contracts, catalog.CompareContracts)
-	contracts = slices.CompactFunc(contracts, func(a, b catalog.Contract) bool { return catalog.CompareContracts(a, b) == 0 })
+	contracts = slices.CompactFunc(
+		contracts,
+		func(a, b catalog.Contract) bool { return catalog.CompareContracts(a, b) == 0 },
+	)
 	if len(contracts) > MaxContracts {
 		return nil, fmt.Errorf("%d contracts exceed the limit of %d", len(contracts), MaxContracts)
 	}

@@ -143,7 +143,8 @@ const minBalancedFloorRPS = 100_000
 func placeTenants(current *catalog.Catalog, specs []TenantSpec) []protocol.ShardID {
 	floorSums, tenantLoads := make([]uint64, len(current.Shards)), estimateLoads(current)
 	for _, contract := range current.ListContracts() {
-		floorSums[current.GetTenant(contract.Tenant).Shard] += current.GetModel(contract.Model).EstimateRPS(contract.GetFloor())
+		floorSums[current.GetTenant(contract.Tenant).Shard] += current.GetModel(contract.Model).
+			EstimateRPS(contract.GetFloor())
 	}
 	var order []int
 	floors := make([]uint64, len(specs))

@@ -52,7 +52,8 @@ func schedulePlan(current *catalog.Catalog, change *catalog.Change) (limits []ca
 	isRaised := map[protocol.ModelID]bool{}
 	for _, contract := range plan.Contracts {
 		before := previous.FindContract(contract.Tenant, contract.Model)
-		if before == nil || contract.GetFloor().Exceeds(before.GetReservation()) { // In a shortfall, any decrease raises the others.
+		if before == nil ||
+			contract.GetFloor().Exceeds(before.GetReservation()) { // In a shortfall, any decrease raises the others.
 			isRaised[contract.Model] = true
 		}
 	}

@@ -16,9 +16,7 @@ type Request struct {
 	Via protocol.MemberID
 	// ReceivedAt is when the guard process queued the request. The leader does not read it.
 	ReceivedAt time.Time
-	// AreOutcomesTaken says that an earlier Batch had its outcomes. The leader does not read it.
-	AreOutcomesTaken bool
-	payload          []byte // that the request IDs point into, after Decode
+	payload    []byte // that the request IDs point into, after Decode
 }
 
 // Decode replaces the request with a copy of an encoded protocol.ShardRequest, and reuses its buffers.
@@ -27,21 +25,12 @@ func (r *Request) Decode(via protocol.MemberID, payload []byte) error {
 	return codec.Decode(r.payload, &r.ShardRequest)
 }
 
-// GatewayReport is a report, with the gateway that sent it.
-type GatewayReport struct {
-	protocol.Report
-	Gateway protocol.Incarnation
-}
-
 // Batch is a step's requests, with the answers that need I/O. The caller sets
 // Requests and Now, and calls Prepare. It then fills Proposals from the learner, and
 // Archived and ArchiveGeneration from the request ID archive.
 type Batch struct {
 	Requests []*Request
 	Now      protocol.Time
-	// Outcomes are the reports of kind protocol.ReportFinished in the requests of later batches. Like a worker's own
-	// reports, they are valid in any order, and have no effect the second time.
-	Outcomes []GatewayReport
 
 	// Features and Proposals have one element for each attempt, except those that the shard will only redirect.
 	Features  []protocol.Features

@@ -212,11 +212,6 @@ func (l *Leader) runStep(input *Input) {
 		prefetchOutcomes(&l.prefetcher, input.StopReplies[index:], getStopReplyTicket)
 		l.reports.handleStopReply(reply)
 	}
-	for _, outcome := range input.Batch.Outcomes {
-		if from := l.sessions.byGateway[outcome.Gateway]; from != nil {
-			l.reports.handleReport(from, &outcome.Report)
-		}
-	}
 	l.handleBatch(input.Batch, hasLease)
 	l.reviewer.reviewPendingTickets()
 	l.settler.sweepTickets(elapsedStep)

@@ -56,7 +56,7 @@ func (i *Inbox) AddRequest(now time.Time, via protocol.MemberID, payload []byte)
 		i.discardSessionLocked(request.Gateway)
 		return false, nil
 	}
-	request.ReceivedAt, request.AreOutcomesTaken = now, false
+	request.ReceivedAt = now
 	i.requests, i.itemCount = append(i.requests, request), i.itemCount+countItems(request)
 	return true, nil
 }
@@ -131,29 +131,4 @@ func (i *Inbox) TakeInput(next *Step) {
 	if remaining > 0 {
 		notifyChannel(i.Ready)
 	}
-}
-
-// TakeOutcomes returns a step that may precede pending, whose lookups are complete. It has the stop replies, and the
-// outcomes in pending and in the queued requests. It returns nil if there is none that no earlier call returned.
-func (i *Inbox) TakeOutcomes(pending *Step) *Step {
-	// A later generation would release request IDs that the lookups of pending did not cover.
-	step := &Step{Batch: shard.Batch{ArchiveGeneration: pending.Batch.ArchiveGeneration}, isPartial: true}
-	i.TakeStopReplies(step)
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	for _, request := range slices.Concat(pending.Batch.Requests, i.requests) {
-		if request.AreOutcomesTaken {
-			continue
-		}
-		request.AreOutcomesTaken = true
-		for _, report := range request.Reports {
-			if report.Kind == protocol.ReportFinished {
-				step.Batch.Outcomes = append(step.Batch.Outcomes, shard.GatewayReport{Report: report, Gateway: request.Gateway})
-			}
-		}
-	}
-	if len(step.Batch.Outcomes)+len(step.stopReplies) == 0 {
-		return nil
-	}
-	return step
 }

@@ -1,33 +1,29 @@
-// Package client is the shard leader's connection to its learners. It enforces
-// the time budget (P8): nothing that a learner does, or fails to do, delays the
-// caller beyond its deadline. It imports no model code.
+// Package client is the shard leader's connection to its learners. No request waits for one (P8): the
+// proposals come from a table that the learner's answers renew in the background. It imports no model code.
 //
-// Each shard orders the learners differently. The first maxActiveLinks usable
-// ones receive the feed. The first of those decides every batch, and shares large
-// batches with the others, which are also its trained standbys.
+// Each shard orders the learners differently. The first usable one answers. The first
+// maxFedLinks usable ones receive the feed, so the others are trained standbys.
 package client
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/floorguard/floorguard/internal/learner/wire"
 	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 const (
-	// DefaultBudget is the default time that a learner has to answer a batch.
-	DefaultBudget = 2 * time.Millisecond
-
-	// maxActiveLinks bounds the copies of one shard's feed.
-	maxActiveLinks = 4
-	// minSplitRows is the smallest part of a shared batch. Below it, another
-	// message costs more than the model's time that it saves.
-	minSplitRows = 256
+	// callInterval is the least time between two messages to a learner. A message costs as much CPU time as 100 rows.
+	callInterval = 5 * time.Millisecond
+	// maxResponseTime is the time after which a learner's answers are too old to use.
+	maxResponseTime = 100 * time.Millisecond
+	// maxFedLinks bounds the copies of one shard's feed.
+	maxFedLinks = 4
 )
 
 // Config configures a Client.
@@ -37,41 +33,43 @@ type Config struct {
 	Credentials *pki.Credentials
 	Shard       protocol.ShardID
 	Logger      *slog.Logger
-	// Budget is the response time above which the circuit breaker counts a miss (default DefaultBudget).
-	Budget time.Duration
 }
 
-// Statistics counts requests by the result of asking the learner.
+// Statistics counts requests by their proposal.
 type Statistics struct {
-	Proposed  uint64 // got a proposal
-	TimedOut  uint64 // the response missed the deadline
-	Malformed uint64 // the response was invalid
-	Skipped   uint64 // no learner was usable, the deadline had passed, or the batch was larger than it answers in time
+	Proposed  uint64 // got one
+	TimedOut  uint64 // got none, because the learner was late
+	Malformed uint64 // got none, because its last response was invalid
+	Skipped   uint64 // got none, because no learner was connected or had answered yet
 }
 
 // LinkState describes the connection to one learner.
 type LinkState struct {
-	Address                    string
-	IsConnected, IsBreakerOpen bool
+	Address                string
+	IsConnected, IsAvoided bool
 }
 
-// Client asks learners for proposals and sends them the feed.
+// Client keeps the standing proposals, and sends the learners the requests' features and the feed.
 type Client struct {
 	links  []*link // in this shard's order of preference
-	waiter waiter
 	cancel context.CancelFunc
 	group  sync.WaitGroup
+	// listedWorkers is the latest Feed.Workers that Propose has not seen.
+	listedWorkers atomic.Pointer[[]protocol.WorkerLoad]
+
+	// The fields below are owned by the caller of Propose.
+	start    time.Time
+	table    table
+	unsent   batch
+	probedAt time.Duration
 
 	proposed, timedOut, malformed, skipped atomic.Uint64
 }
 
 // New returns a client that connects, and reconnects, in the background until Close.
 func New(config Config) *Client {
-	if config.Budget <= 0 {
-		config.Budget = DefaultBudget
-	}
 	ctx, cancel := context.WithCancel(context.Background())
-	client := &Client{cancel: cancel, waiter: newWaiter()}
+	client := &Client{cancel: cancel, start: time.Now(), table: table{byKey: map[entryKey]*entry{}}}
 	for index := range config.Addresses {
 		link := newLink(&config, config.Addresses[(index+int(config.Shard))%len(config.Addresses)])
 		client.links = append(client.links, link)
@@ -80,79 +78,109 @@ func New(config Config) *Client {
 	return client
 }
 
-// Propose sets proposals[i] to the advice on features[i], or to the zero Proposal
-// if the advice is missing, late or malformed. It returns by deadline, and at once
-// while no learner is usable. It retains neither slice. Only one goroutine may call it.
-func (c *Client) Propose(deadline time.Time, features []protocol.Features, proposals []protocol.Proposal) {
-	clear(proposals)
-	var (
-		buffer  [maxActiveLinks]*link
-		batches [maxActiveLinks]*batch
-	)
-	links := c.appendActiveLinks(buffer[:0])
-	if len(links) == 0 || len(features) == 0 || time.Until(deadline) <= wakeUpMargin {
-		c.skipped.Add(uint64(len(features)))
-		return
+// Propose sets proposals[i] to the standing proposal for features[i], or to the zero Proposal if there is none. It
+// never blocks, and retains neither slice. It also starts every message, so one goroutine must call it at each step.
+func (c *Client) Propose(features []protocol.Features, proposals []protocol.Proposal) {
+	now := time.Since(c.start)
+	if workers := c.listedWorkers.Swap(nil); workers != nil {
+		c.table.addDefaults(now, *workers)
 	}
-	links = links[:min(max(len(features)/minSplitRows, 1), len(links))]
-	rowsPerLink := (len(features) + len(links) - 1) / len(links)
-	for index, link := range links {
-		rows := features[index*rowsPerLink:]
-		batches[index] = link.submitBatch(rows[:min(rowsPerLink, len(rows))])
-	}
-	skippedCount := len(features)
-	for index, batch := range batches[:len(links)] {
-		if batch == nil {
-			continue
+	var active *link
+	for _, link := range c.links {
+		if answered := link.takeAnsweredCall(now); answered != nil {
+			c.table.storeAnswers(&answered.batch, answered.answers)
 		}
-		skippedCount -= batch.rowCount
-		switch {
-		case !c.waiter.waitUntil(batch.done, deadline):
-			c.timedOut.Add(uint64(batch.rowCount))
-			links[index].recordTimeout(batch)
-		case batch.response == nil:
-			c.malformed.Add(uint64(batch.rowCount))
-		default:
-			wire.DecodeProposals(proposals[index*rowsPerLink:][:batch.rowCount], batch.response)
-			c.proposed.Add(uint64(batch.rowCount))
+		if active == nil && link.isUsable() {
+			active = link
 		}
 	}
-	c.skipped.Add(uint64(skippedCount))
+	if active == nil {
+		clear(proposals)
+		c.unsent.reset()
+		c.selectAbsenceCounter().Add(uint64(len(features)))
+	} else {
+		c.proposeRequests(now, features, proposals)
+	}
+	for _, link := range c.links {
+		if link.isConnected.Load() && !link.isCalling && now-link.calledAt >= callInterval {
+			c.startCall(now, link, link == active)
+		}
+	}
 }
 
-// Publish queues feed, which the caller must not modify afterwards. It is sent with
-// the next batch or within 50 ms, and dropped for a learner that does not keep up.
-// Publish never blocks, and any goroutine may call it.
+func (c *Client) proposeRequests(now time.Duration, features []protocol.Features, proposals []protocol.Proposal) {
+	absentCount := 0
+	for index := range features {
+		if proposals[index] = c.table.proposeRequest(now, &features[index], &c.unsent); !proposals[index].Present {
+			absentCount++
+		}
+	}
+	c.proposed.Add(uint64(len(features) - absentCount))
+	c.skipped.Add(uint64(absentCount))
+}
+
+func (c *Client) selectAbsenceCounter() *atomic.Uint64 {
+	for _, link := range c.links {
+		if link.isConnected.Load() && errors.Is(link.failure, errTimeout) {
+			return &c.timedOut
+		} else if link.isConnected.Load() {
+			return &c.malformed
+		}
+	}
+	return &c.skipped
+}
+
+// startCall sends the active learner the new requests or a probe of stale entries, an avoided one a probe that can
+// restore it, and a standby only the feed.
+func (c *Client) startCall(now time.Duration, to *link, isActive bool) {
+	next := &to.call
+	next.reset()
+	switch {
+	case isActive:
+		// Requests that waited for the previous probe go first.
+		if now-c.probedAt >= refreshInterval && (!next.isProbe || len(c.unsent.features) == 0) {
+			c.probedAt = now
+			c.table.addStaleRows(now, &next.batch)
+		}
+	case now-to.calledAt < refreshInterval:
+		return
+	case to.isAvoided.Load():
+		c.table.addDefaultRows(now, &next.batch, true)
+	}
+	next.isProbe = len(next.features) > 0
+	if isActive && !next.isProbe {
+		next.batch, c.unsent = c.unsent, next.batch
+	}
+	if len(next.features) > 0 || to.hasFeed() {
+		to.startCall(now)
+	}
+}
+
+// Publish queues feed, which the caller must not modify afterwards. It is sent with the next message, and
+// dropped for a learner that does not keep up. Publish never blocks, and any goroutine may call it.
 func (c *Client) Publish(feed protocol.Feed) {
-	if feed.Workers == nil && len(feed.Starts) == 0 && len(feed.Ends) == 0 {
+	if feed.Workers != nil {
+		c.listedWorkers.Store(new(feed.Workers))
+	} else if len(feed.Starts) == 0 && len(feed.Ends) == 0 {
 		return
 	}
-	// A preferred learner with an open breaker keeps training, to be current when it is restored.
-	activeCount := 0
+	// A preferred learner that is avoided keeps training, to be current when it is restored.
+	usableCount := 0
 	for _, link := range c.links {
 		link.queueFeed(feed)
-		if link.usable.Load() {
-			activeCount++
-			if activeCount == maxActiveLinks {
+		if link.isUsable() {
+			if usableCount++; usableCount == maxFedLinks {
 				return
 			}
 		}
 	}
 }
 
-// IsAvailable reports whether some learner is connected with a closed circuit breaker.
-func (c *Client) IsAvailable() bool {
-	var buffer [maxActiveLinks]*link
-	return len(c.appendActiveLinks(buffer[:0])) > 0
-}
-
 // ListLinkStates returns the state of each learner's connection. Any goroutine may call it.
 func (c *Client) ListLinkStates() []LinkState {
 	states := make([]LinkState, len(c.links))
 	for index, link := range c.links {
-		link.mutex.Lock()
-		states[index] = LinkState{Address: link.address, IsConnected: link.isConnected, IsBreakerOpen: link.breaker.isOpen}
-		link.mutex.Unlock()
+		states[index] = LinkState{link.address, link.isConnected.Load(), link.isAvoided.Load()}
 	}
 	return states
 }
@@ -167,17 +195,8 @@ func (c *Client) GetStatistics() Statistics {
 	}
 }
 
-// Close disconnects from the learners. Later calls of Propose return at once.
+// Close disconnects from the learners. Later calls of Propose give no proposals.
 func (c *Client) Close() {
 	c.cancel()
 	c.group.Wait()
-}
-
-func (c *Client) appendActiveLinks(links []*link) []*link {
-	for _, link := range c.links {
-		if len(links) < maxActiveLinks && link.usable.Load() {
-			links = append(links, link)
-		}
-	}
-	return links
 }

@@ -20,7 +20,6 @@ import (
 )
 
 const (
-	// testTimeout is a budget that a healthy learner meets on any machine.
 	testTimeout      = 20 * time.Second
 	testPollInterval = 2 * time.Millisecond
 )
@@ -32,9 +31,9 @@ type fakeLearner struct {
 	address string
 	server  *grpc.Server
 
-	isHung                 atomic.Bool
-	corrupt                atomic.Pointer[func(*learnerv1.AdviseResponse)]
-	startCount, batchCount atomic.Int64
+	isHung               atomic.Bool
+	corrupt              atomic.Pointer[func(*learnerv1.AdviseResponse)]
+	startCount, rowCount atomic.Int64
 }
 
 func startFakeLearner(t testing.TB, identity *pki.Credentials, id protocol.WorkerID) *fakeLearner {
@@ -64,7 +63,7 @@ func (f *fakeLearner) Advise(stream learnerv1.LearnerService_AdviseServer) error
 			continue
 		}
 		if !request.Probe {
-			f.batchCount.Add(1)
+			f.rowCount.Add(int64(len(request.Features.Tenant)))
 		}
 		var proposals []protocol.Proposal
 		for _, tenant := range request.Features.Tenant {
@@ -95,196 +94,102 @@ func startCluster(t testing.TB, learnerCount int, config Config) (*Client, []*fa
 	client := New(config)
 	t.Cleanup(client.Close)
 	for _, link := range client.links {
-		require.Eventually(t, link.usable.Load, testTimeout, testPollInterval)
+		require.Eventually(t, link.isUsable, testTimeout, testPollInterval)
 	}
+	client.Publish(protocol.Feed{Workers: []protocol.WorkerLoad{{Worker: 1}}})
 	return client, learners
 }
 
-// proposeRows asks for rowCount proposals, for the tenants 1 to rowCount.
-func proposeRows(client *Client, rowCount int, timeout time.Duration) []protocol.Proposal {
-	features, proposals := make([]protocol.Features, rowCount), make([]protocol.Proposal, rowCount)
-	for index := range features {
-		features[index].Tenant, proposals[index].Present = protocol.TenantID(index+1), true
-	}
-	client.Propose(time.Now().Add(timeout), features, proposals)
-	return proposals
+// getProposal runs one step with a request of tenant 7.
+func getProposal(client *Client) protocol.Proposal {
+	proposals := []protocol.Proposal{{Present: true}}
+	client.Propose([]protocol.Features{{Tenant: 7}}, proposals)
+	return proposals[0]
+}
+
+// waitForAnswer runs steps until a request gets the answer of learner to an earlier one.
+func waitForAnswer(t *testing.T, client *Client, learner *fakeLearner) {
+	expected := [3]protocol.WorkerID{learner.id, 7}
+	require.Eventually(t, func() bool { return getProposal(client).Workers == expected }, testTimeout, testPollInterval)
 }
 
 func TestNoLearnerYieldsZeroProposals(t *testing.T) {
 	client, _ := startCluster(t, 0, Config{})
-	client.Publish(protocol.Feed{Starts: make([]protocol.JobStart, 1)})
-	assert.Equal(t, make([]protocol.Proposal, 3), proposeRows(client, 3, time.Hour))
-	assert.Equal(t, Statistics{Skipped: 3}, client.GetStatistics())
+	assert.Zero(t, getProposal(client))
+	assert.Equal(t, Statistics{Skipped: 1}, client.GetStatistics())
 }
 
 func TestShardsPreferDifferentLearnersAndFailOver(t *testing.T) {
-	client, learners := startCluster(t, 3, Config{Shard: 4, Budget: testTimeout})
+	client, learners := startCluster(t, 3, Config{Shard: 4})
 	for _, expected := range []int{1, 2, 0} {
-		assert.Equal(t, learners[expected].id, proposeRows(client, 1, testTimeout)[0].Workers[0])
-		current := client.appendActiveLinks(nil)[0]
+		waitForAnswer(t, client, learners[expected])
 		learners[expected].server.Stop()
-		require.Eventually(t, func() bool { return !current.usable.Load() }, testTimeout, testPollInterval)
 	}
-	assert.False(t, client.IsAvailable())
+	require.Eventually(t, func() bool { return !getProposal(client).Present }, testTimeout, testPollInterval)
 }
 
-func TestLargeBatchIsSplitInOrder(t *testing.T) {
-	client, _ := startCluster(t, maxActiveLinks+1, Config{Budget: testTimeout})
-	for rowCount, rowsPerLearner := range map[int]int{511: 511, 1001: 334, 2001: 501} {
-		for index, proposal := range proposeRows(client, rowCount, testTimeout) {
-			require.Equal(
-				t,
-				[3]protocol.WorkerID{protocol.WorkerID(1 + index/rowsPerLearner), protocol.WorkerID(index + 1)},
-				proposal.Workers,
-			)
-		}
+func TestLearnerSeesEachRequestOnce(t *testing.T) {
+	client, learners := startCluster(t, 1, Config{})
+	for range 3 {
+		client.Propose(make([]protocol.Features, 100), make([]protocol.Proposal, 100))
 	}
-	proposeRows(client, maxActiveLinks*learnerv1.MaxBatchRows+4, testTimeout)
-	assert.Equal(
-		t,
-		Statistics{Proposed: 511 + 1001 + 2001 + maxActiveLinks*learnerv1.MaxBatchRows, Skipped: 4},
-		client.GetStatistics(),
-	)
+	require.Eventually(t, func() bool {
+		client.Propose(nil, nil)
+		return learners[0].rowCount.Load() == 300
+	}, testTimeout, testPollInterval)
 }
 
-func TestFeedReachesTheActiveLearnersWithoutABatch(t *testing.T) {
-	client, learners := startCluster(t, maxActiveLinks+1, Config{})
+func TestFeedReachesTheStandbysWithoutARequest(t *testing.T) {
+	client, learners := startCluster(t, maxFedLinks+1, Config{})
 	client.Publish(protocol.Feed{Starts: make([]protocol.JobStart, 7)})
-	for _, learner := range learners[:maxActiveLinks] {
-		require.Eventually(t, func() bool { return learner.startCount.Load() == 7 }, testTimeout, testPollInterval)
+	for _, learner := range learners[:maxFedLinks] {
+		require.Eventually(t, func() bool {
+			client.Propose(nil, nil)
+			return learner.startCount.Load() == 7
+		}, testTimeout, testPollInterval)
 	}
-	assert.Zero(t, learners[maxActiveLinks].startCount.Load())
-}
-
-func TestLargeFeedFollowsTheNextBatch(t *testing.T) {
-	for startCount, expectedFeedCounts := range map[int][]int{1: {1}, flushFeedRows: {0, 1}} {
-		l := newLink(&Config{Logger: slog.New(slog.DiscardHandler)}, "")
-		l.setConnected(true)
-		l.submitBatch(make([]protocol.Features, 1))
-		<-l.wakeUp
-		l.takeUnsent()
-		l.queueFeed(protocol.Feed{Starts: make([]protocol.JobStart, startCount)})
-		require.Empty(t, l.wakeUp)
-		l.submitBatch(make([]protocol.Features, 1))
-		var feedCounts []int
-		for _, unsent := range l.takeUnsent() {
-			feedCounts = append(feedCounts, len(unsent.feeds))
-		}
-		assert.Equal(t, expectedFeedCounts, feedCounts)
-	}
+	assert.Zero(t, learners[maxFedLinks].startCount.Load())
 }
 
 func TestMalformedResponsesAreDiscarded(t *testing.T) {
 	for name, corrupt := range map[string]func(*learnerv1.AdviseResponse){
 		"short column":       func(r *learnerv1.AdviseResponse) { r.Admit = r.Admit[1:] },
 		"long worker column": func(r *learnerv1.AdviseResponse) { r.ThirdWorker = append(r.ThirdWorker, 1) },
-		"inverted quantiles": func(r *learnerv1.AdviseResponse) { r.MedianUs[1] = 5 },
+		"inverted quantiles": func(r *learnerv1.AdviseResponse) { r.MedianUs[0] = 5 },
 		"wrong sequence":     func(r *learnerv1.AdviseResponse) { r.Sequence += 1000 },
 		"oversized":          func(r *learnerv1.AdviseResponse) { r.Admit = make([]bool, learnerv1.MaxResponseBytes) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			client, learners := startCluster(t, 1, Config{Budget: testTimeout})
+			client, learners := startCluster(t, 1, Config{})
 			learners[0].corrupt.Store(&corrupt)
-			assert.Equal(t, make([]protocol.Proposal, 2), proposeRows(client, 2, 100*time.Millisecond))
-			require.Eventually(t, func() bool { return learners[0].batchCount.Load() == 1 }, testTimeout, testPollInterval)
+			for deadline := time.Now().Add(testTimeout); !client.ListLinkStates()[0].IsAvoided; {
+				require.Zero(t, getProposal(client))
+				require.True(t, time.Now().Before(deadline))
+				time.Sleep(testPollInterval)
+			}
 			learners[0].corrupt.Store(nil)
-			require.Eventually(
-				t,
-				func() bool { return proposeRows(client, 2, time.Second)[1].Present },
-				testTimeout,
-				testPollInterval,
-			)
+			waitForAnswer(t, client, learners[0])
 		})
 	}
 }
 
-func TestHungLearnerOpensTheBreakerAndProbesCloseIt(t *testing.T) {
-	client, learners := startCluster(t, 1, Config{Budget: time.Second})
+func TestHungLearnerIsReplacedAndRestored(t *testing.T) {
+	client, learners := startCluster(t, 2, Config{})
+	waitForAnswer(t, client, learners[0])
 	learners[0].isHung.Store(true)
-	// The feeds exceed every flow control window, so the sender blocks.
-	feed := protocol.Feed{Ends: make([]protocol.JobEnd, maxQueuedFeedRows/2)}
-	for round := 0; client.IsAvailable(); round++ {
-		require.Less(t, round, 100)
-		client.Publish(feed)
-		require.False(t, proposeRows(client, 1, 10*time.Millisecond)[0].Present)
-	}
-	before := client.GetStatistics()
-	require.False(t, proposeRows(client, 1, time.Hour)[0].Present)
-	assert.Equal(t, before.Skipped+1, client.GetStatistics().Skipped)
+	waitForAnswer(t, client, learners[1])
+	learners[1].isHung.Store(true)
+	// The feeds exceed every flow control window, so the senders block.
+	require.Eventually(t, func() bool {
+		client.Publish(protocol.Feed{Ends: make([]protocol.JobEnd, maxQueuedFeedRows/2)})
+		return !getProposal(client).Present
+	}, testTimeout, 10*testPollInterval)
+	assert.Positive(t, client.GetStatistics().TimedOut)
 	link := client.links[0]
 	link.mutex.Lock()
 	assert.LessOrEqual(t, link.feedRowCount, maxQueuedFeedRows)
-	assert.LessOrEqual(t, len(link.unsent), maxOpenBatches)
 	link.mutex.Unlock()
 
 	learners[0].isHung.Store(false)
-	require.Eventually(t, client.IsAvailable, testTimeout, testPollInterval)
-	assert.Equal(t, protocol.WorkerID(3), proposeRows(client, 3, testTimeout)[2].Workers[1])
-}
-
-func TestBreakerThatOpenedOnLargeBatchesClosesAgain(t *testing.T) {
-	client, learners := startCluster(t, 1, Config{Budget: testTimeout})
-	failLargeBatch := func(r *learnerv1.AdviseResponse) { r.Admit = r.Admit[:min(len(r.Admit), 1000)] }
-	learners[0].corrupt.Store(&failLargeBatch)
-	// The hung learner gets only large batches before the breaker opens.
-	learners[0].isHung.Store(true)
-	for client.IsAvailable() {
-		proposeRows(client, 4000, 10*time.Millisecond)
-	}
-	learners[0].isHung.Store(false)
-	require.Eventually(t, client.IsAvailable, testTimeout, testPollInterval)
-	require.Eventually(
-		t,
-		func() bool { return proposeRows(client, 4000, testTimeout)[0].Present },
-		testTimeout,
-		testPollInterval,
-	)
-}
-
-func TestRowLimitSettlesAtWhatTheLearnerAnswersInTime(t *testing.T) {
-	var limit rowLimit
-	limit.rowCount.Store(learnerv1.MaxBatchRows)
-	for _, rowTime := range []time.Duration{time.Microsecond, 10 * time.Microsecond, 2 * time.Microsecond} {
-		var elapsed time.Duration
-		for range 20 {
-			rowCount := min(limit.get(), 4000)
-			elapsed = time.Duration(rowCount) * rowTime
-			limit.recordBatch(rowCount, elapsed <= DefaultBudget, elapsed < DefaultBudget*3/4)
-		}
-		assert.InDelta(t, DefaultBudget*3/4, elapsed, float64(DefaultBudget/4), "a row takes %s", rowTime)
-	}
-}
-
-func TestServerWithAnotherRoleIsRejected(t *testing.T) {
-	authority := pkitest.NewAuthority(t)
-	fake := startFakeLearner(t, authority.Issue(pki.RoleWorker, "worker"), 1)
-	link := newLink(
-		&Config{Credentials: authority.Issue(pki.RoleGuard, "guard"), Logger: slog.New(slog.DiscardHandler)},
-		fake.address,
-	)
-	_, err := link.runStream(t.Context())
-	require.ErrorContains(t, err, "expected one of [learner]")
-}
-
-func TestBreakerToleratesOccasionalFailuresAndBacksOff(t *testing.T) {
-	var b breaker
-	now := time.Unix(1000, 0)
-	for index := range 1000 {
-		b.recordBatch(now, index%5 > 1)
-	}
-	require.False(t, b.isOpen)
-	for _, cooldown := range []time.Duration{minCooldown, 2 * minCooldown, 4 * minCooldown} {
-		for range openScore {
-			b.recordBatch(now, false)
-		}
-		require.False(t, b.shouldProbe(now.Add(cooldown-1)))
-		now = now.Add(cooldown)
-		for _, succeeded := range []bool{true, true, false, true, true, true} {
-			require.True(t, b.shouldProbe(now))
-			b.recordProbe(now, succeeded)
-		}
-		require.False(t, b.isOpen)
-	}
-	b.open(now.Add(2 * stablePeriod))
-	assert.Equal(t, minCooldown, b.cooldown)
+	waitForAnswer(t, client, learners[0])
 }

@@ -2,18 +2,18 @@ package client
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	learnerv1 "github.com/floorguard/floorguard/api/learner/v1"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 func TestResponseWithTooManyPackedFieldsIsNotDecoded(t *testing.T) {
 	const firstWorkerField = 4
 	for rowCount, isAccepted := range map[int]bool{10: true, 1000: false} {
-		client, learners := startCluster(t, 1, Config{Budget: testTimeout})
+		client, learners := startCluster(t, 1, Config{})
 		splitColumn := func(response *learnerv1.AdviseResponse) {
 			var fields []byte
 			for range response.FirstWorker {
@@ -23,10 +23,14 @@ func TestResponseWithTooManyPackedFieldsIsNotDecoded(t *testing.T) {
 			response.ProtoReflect().SetUnknown(fields)
 		}
 		learners[0].corrupt.Store(&splitColumn)
-		timeout := testTimeout
-		if !isAccepted {
-			timeout = time.Second // Propose waits for all of it.
-		}
-		require.Equal(t, isAccepted, proposeRows(client, rowCount, timeout)[0].Present, "%d rows", rowCount)
+		features, proposals := make([]protocol.Features, rowCount), make([]protocol.Proposal, rowCount)
+		client.Propose(features, proposals)
+		require.Eventually(t, func() bool {
+			client.Propose(nil, nil)
+			if isAccepted {
+				return len(client.table.entries[0].answers) > 0
+			}
+			return client.ListLinkStates()[0].IsAvoided
+		}, testTimeout, testPollInterval, "%d rows", rowCount)
 	}
 }

@@ -3,7 +3,8 @@ package client
 import (
 	"context"
 	"errors"
-	"runtime"
+	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,8 +19,10 @@ import (
 )
 
 const (
-	// flushInterval is the period of feed-only messages and of probes.
-	flushInterval  = 20 * time.Millisecond
+	// abandonTimeout is the time after which an unanswered call no longer delays the next one.
+	abandonTimeout = time.Second
+	// The end of a stream that lasted under stablePeriod is not logged again.
+	stablePeriod   = time.Second
 	reconnectDelay = 250 * time.Millisecond
 	// The keepalive detects a learner whose machine vanished. Pings are sent only on a silent
 	// connection, and 5 minutes is the shortest period that gRPC servers accept by default.
@@ -28,8 +31,6 @@ const (
 	keepaliveTimeout = 5 * time.Second
 	maxHeaderBytes   = 16 << 10
 )
-
-var errTimeout = errors.New("the response missed the time budget")
 
 type adviseStream = learnerv1.LearnerService_AdviseClient
 
@@ -75,70 +76,84 @@ func (l *link) runStream(ctx context.Context) (connectedFor time.Duration, err e
 		return 0, err
 	}
 	connectedAt := time.Now()
-	l.setConnected(true)
-	defer l.setConnected(false)
-	group.Go(func() error { l.sendRequests(ctx, stream); return nil })
-	group.Go(func() error { return l.receiveResponses(stream) })
-	group.Go(func() error { l.logBreakerChanges(ctx); return nil })
+	l.takeFeeds() // They precede this stream by an unknown time.
+	l.isConnected.Store(true)
+	defer l.isConnected.Store(false)
+	responses := make(chan *learnerv1.AdviseResponse)
+	group.Go(func() error { l.runCalls(ctx, stream, responses); return nil })
+	group.Go(func() error { return receiveResponses(ctx, stream, responses) })
 	err = group.Wait()
 	return time.Since(connectedAt), err
 }
 
-// sendRequests is the only goroutine that flow control can block. A failed Send
-// aborts the stream, and Recv then returns the cause.
-func (l *link) sendRequests(ctx context.Context, stream adviseStream) {
-	var tick <-chan time.Time // nil while the link is idle, as on every follower
-	for {
-		if tick == nil && !l.suspendIfIdle() {
-			tick = time.After(flushInterval)
-		}
+// runCalls is the only goroutine that flow control can block.
+func (l *link) runCalls(ctx context.Context, stream adviseStream, responses <-chan *learnerv1.AdviseResponse) {
+	var warnedAt time.Time
+	for sequence := uint64(1); ; sequence++ {
 		select {
 		case <-ctx.Done():
 			return
-		case <-l.wakeUp:
-		case <-tick:
-			tick = nil
-			l.submitProbe(time.Now())
+		case <-l.started:
 		}
-		for _, unsent := range l.takeUnsent() {
-			request := &learnerv1.AdviseRequest{
-				Sequence: unsent.sequence, Shard: uint32(l.config.Shard), Features: unsent.features, Probe: unsent.isProbe,
-				Feeds: wire.EncodeFeeds(unsent.feeds),
-			}
-			if stream.Send(request) != nil {
-				return
-			}
-			runtime.Gosched() // gRPC's writer then runs on this thread, and waits for no other to wake up
+		err := l.exchangeCall(ctx, stream, responses, sequence)
+		l.finished <- err
+		if err != nil && ctx.Err() == nil && time.Since(warnedAt) > logInterval {
+			warnedAt = time.Now()
+			l.logger.Warn("learner is avoided until its next valid answer", "cause", err)
 		}
 	}
 }
 
-func (l *link) receiveResponses(stream adviseStream) error {
+// exchangeCall sends the open call with the queued feeds, and sets its answers. A failed Send aborts the stream.
+func (l *link) exchangeCall(
+	ctx context.Context,
+	stream adviseStream,
+	responses <-chan *learnerv1.AdviseResponse,
+	sequence uint64,
+) error {
+	sentAt, rowCount := time.Now(), len(l.call.features)
+	request := &learnerv1.AdviseRequest{Shard: uint32(l.config.Shard), Feeds: wire.EncodeFeeds(l.takeFeeds())}
+	if rowCount > 0 {
+		request.Sequence, request.Features, request.Probe = sequence, wire.EncodeFeatures(l.call.features), l.call.isProbe
+	}
+	if err := stream.Send(request); err != nil || rowCount == 0 {
+		return err
+	}
+	for timeout := time.After(abandonTimeout); ; {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-timeout:
+			return errTimeout
+		case response := <-responses:
+			switch {
+			case response.Sequence < sequence: // of an abandoned call
+				continue
+			case response.Sequence > sequence:
+				return fmt.Errorf("%w: sequence is %d, expected %d", wire.ErrMalformed, response.Sequence, sequence)
+			case time.Since(sentAt) > maxResponseTime:
+				return errTimeout
+			}
+			if err := wire.CheckProposals(response, rowCount); err != nil {
+				return err
+			}
+			l.call.answers = slices.Grow(l.call.answers[:0], rowCount)[:rowCount]
+			wire.DecodeProposals(l.call.answers, response)
+			return nil
+		}
+	}
+}
+
+func receiveResponses(ctx context.Context, stream adviseStream, responses chan<- *learnerv1.AdviseResponse) error {
 	for {
 		response, err := receiveResponse(stream)
 		if err != nil {
 			return err
 		}
-		l.completeBatch(response)
-	}
-}
-
-// logBreakerChanges samples the breaker, so that a flapping one cannot flood the log.
-func (l *link) logBreakerChanges(ctx context.Context) {
-	ticker := time.NewTicker(stablePeriod)
-	defer ticker.Stop()
-	for wasOpen := false; ; {
 		select {
+		case responses <- response:
 		case <-ctx.Done():
-			return
-		case <-ticker.C:
+			return ctx.Err()
 		}
-		cause := l.getOpenCause()
-		if cause != nil && !wasOpen {
-			l.logger.Warn("learner circuit breaker opened", "cause", cause)
-		} else if cause == nil && wasOpen {
-			l.logger.Info("learner circuit breaker closed")
-		}
-		wasOpen = cause != nil
 	}
 }

@@ -54,9 +54,11 @@ func (a *admitter) advanceWindow(now protocol.Time, u *usage) {
 	}
 }
 
-// predictClass labels about the first FloorRPS requests of a contract in each window as assured.
+// predictClass labels about the first FloorRPS requests of a contract in each window as assured. The
+// features lack a floor in tokens, so all requests of such a contract are labelled assured.
 func (u *usage) predictClass(request *protocol.Features) protocol.Class {
-	if float64(u.requestCount) < floorMargin*float64(request.FloorRPS) {
+	hasTokenFloor := request.Deadline != 0 && request.FloorRPS == 0
+	if hasTokenFloor || float64(u.requestCount) < floorMargin*float64(request.FloorRPS) {
 		return protocol.Assured
 	}
 	return protocol.BestEffort

@@ -22,7 +22,7 @@ const MaxProposedWorkers = 3
 
 // Proposal is the learner's untrusted advice on one request.
 type Proposal struct {
-	Present bool // false when the learner gave none in time
+	Present bool // false when the learner has given none
 	Admit   bool
 	Class   Class
 	Workers [MaxProposedWorkers]WorkerID // best first; 0 is no worker

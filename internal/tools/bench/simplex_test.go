@@ -47,7 +47,6 @@ func TestSwitchToBaselineAndBackShowsInStatusMetricsAndAuditLog(t *testing.T) {
 				t,
 				"tenants: [{name: acme, contracts: [{model: sim, floor_rps: 1000, deadline_ms: 60000}]}]",
 			),
-			ExtraArguments: map[string][]string{"guard": {"--learner-budget=100ms"}},
 		},
 	)
 	require.NoError(t, err)

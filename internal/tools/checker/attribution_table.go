@@ -17,7 +17,7 @@ var hopRows = []hopRow{
 	{"Gateway's round and flush", "gateway", "admission_flush"},
 	{"To the leader and back", "gateway", "admission_trip"},
 	{"  leader's inbox", "guard", "inbox"},
-	{"  learner and archive", "guard", "prepare"},
+	{"  proposals and archive", "guard", "prepare"},
 	{"  decide", "guard", "decide"},
 	{"  encode", "guard", "encode"},
 	{"  commit", "guard", "commit"},

@@ -1,5 +1,5 @@
-# The learner answers in 300 ms, well within its budget, and a call is always open.
-cluster: {gateways: 1, workers: 2, slots: 128, capacity_rps: 1000, service_time_ms: 40, arguments: {guard: [--learner-budget, 900ms]}}
+# The learner answers in 300 ms, so a call is always open.
+cluster: {gateways: 1, workers: 2, slots: 128, capacity_rps: 1000, service_time_ms: 40}
 limits: {learner_budget: 900ms}
 tenants:
   - {name: assured, floor_rps: 200, rate_rps: 50, deadline_ms: 3000}

@@ -1,5 +1,5 @@
-# The learner answers in 17 ms of a 20 ms budget, so it is never avoided. Each tenant's former shard is busy with the other.
-cluster: {shards: 2, gateways: 1, workers: 2, slots: 128, capacity_rps: 1000, service_time_ms: 40, arguments: {guard: [--learner-budget, 20ms]}}
+# The learner answers in 17 ms, so it is never avoided. Each tenant's former shard is busy with the other.
+cluster: {shards: 2, gateways: 1, workers: 2, slots: 128, capacity_rps: 1000, service_time_ms: 40}
 limits: {learner_budget: 20ms}
 tenants:
   - {name: assured, count: 2, ids: uuidv4, floor_rps: 500, rate_rps: 200}
