@@ -335,6 +335,7 @@ components:
               token_weights: {type: object, additionalProperties: {type: number}}
               burst: {type: integer, description: In the unit of the floor}
               max_concurrency: {type: integer}
+              protected_concurrency: {type: integer, description: Running sequences that are never preempted. Further ones wait or borrow slots}
               min_output_tokens_per_second: {type: integer}
               overflow: {type: string, enum: [spill, reject]}
               starts_at: {type: string, format: date-time}

@@ -17,16 +17,18 @@ type contractObject struct {
 	ReservedTokens uint32 `json:"reserved_tokens_per_second,omitzero"`
 	DeadlineMS     int64  `json:"deadline_ms"`
 	// Burst is in the unit of the floor.
-	Burst               uint32             `json:"burst"`
-	MaxRequestBytes     uint32             `json:"max_request_bytes"`
-	MaxRequestTokens    uint32             `json:"max_request_tokens,omitempty"`
-	FloorBytesPerSecond int64              `json:"floor_bytes_per_second"`
-	MaxConcurrency      uint32             `json:"max_concurrency,omitempty"`
-	MinOutputRate       uint32             `json:"min_output_tokens_per_second,omitempty"`
-	TokenWeights        map[string]float64 `json:"token_weights,omitempty"`
-	Overflow            string             `json:"overflow"`
-	StartsAt            time.Time          `json:"starts_at,omitzero"`
-	EndsAt              time.Time          `json:"ends_at,omitzero"`
+	Burst               uint32 `json:"burst"`
+	MaxRequestBytes     uint32 `json:"max_request_bytes"`
+	MaxRequestTokens    uint32 `json:"max_request_tokens,omitempty"`
+	FloorBytesPerSecond int64  `json:"floor_bytes_per_second"`
+	MaxConcurrency      uint32 `json:"max_concurrency,omitempty"`
+	// ProtectedConcurrency is absent while the contract is not in force.
+	ProtectedConcurrency uint32             `json:"protected_concurrency,omitempty"`
+	MinOutputRate        uint32             `json:"min_output_tokens_per_second,omitempty"`
+	TokenWeights         map[string]float64 `json:"token_weights,omitempty"`
+	Overflow             string             `json:"overflow"`
+	StartsAt             time.Time          `json:"starts_at,omitzero"`
+	EndsAt               time.Time          `json:"ends_at,omitzero"`
 }
 
 func newContractObject(state *catalog.Catalog, contract *catalog.Contract) contractObject {
@@ -52,7 +54,12 @@ func (x *exchange) serveContracts() *apiError {
 	plan := state.Plans.FindPlan(x.gateway.getClusterTime().Window())
 	for _, contract := range plan.Contracts {
 		if contract.Tenant == x.Attempt.Tenant {
-			list.Data = append(list.Data, newContractObject(state, &contract))
+			object := newContractObject(state, &contract)
+			if model := state.GetModel(contract.Model); model != nil {
+				budget := catalog.NewSlotBudget(model, plan.Contracts)
+				object.ProtectedConcurrency = budget.GetConcurrency(&contract)
+			}
+			list.Data = append(list.Data, object)
 		}
 	}
 	for _, contract := range slices.Concat(state.Plans.GetLatest().Contracts, state.FutureContracts) {

@@ -45,21 +45,19 @@ func TestInFloorBodiesAboveTheByteRateAreAdmitted(t *testing.T) {
 
 func TestAssuredRequestWithoutMaxTokensIsNeverPreempted(t *testing.T) {
 	const reason = "an assured request was preempted"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		c := startClusterWithContract(t, "deadline_ms: 1000, max_request_tokens: 3", 8000)
-		const body = `{"model":"sim","stream":true,"messages":[{"role":"user","content":"a"}]}`
-		response, err := c.open(t.Context(), t, call{tenant: "hobby", body: body})
+	c := startClusterWithContract(t, "deadline_ms: 1000, max_request_tokens: 3", 8000)
+	const body = `{"model":"sim","stream":true,"messages":[{"role":"user","content":"a"}]}`
+	response, err := c.open(t.Context(), t, call{tenant: "hobby", body: body})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, response.Body.Close()) }()
+	require.Equal(t, "assured", response.Header.Get("Floorguard-Class"))
+	reader := bufio.NewReader(response.Body)
+	for range 2 * 4 { // An event has two lines.
+		_, err = reader.ReadString('\n')
 		require.NoError(t, err)
-		defer func() { require.NoError(t, response.Body.Close()) }()
-		require.Equal(t, "assured", response.Header.Get("Floorguard-Class"))
-		reader := bufio.NewReader(response.Body)
-		for range 2 * 4 { // An event has two lines.
-			_, err = reader.ReadString('\n')
-			require.NoError(t, err)
-		}
-		c.sendOnce(t, call{body: formatChat(1, false)})
-		rest, err := io.ReadAll(reader)
-		require.NoError(t, err)
-		require.NotContains(t, string(rest), "preempted", reason)
-	})
+	}
+	c.sendOnce(t, call{body: formatChat(1, false)})
+	rest, err := io.ReadAll(reader)
+	require.NoError(t, err)
+	require.NotContains(t, string(rest), "preempted", reason)
 }

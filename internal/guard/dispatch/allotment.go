@@ -16,14 +16,17 @@ const (
 	// With several shards, layout.stripeCount is maxStripedPartCount divided by the count of workers,
 	// from 1 to maxStripeCount.
 	maxStripedPartCount, maxStripeCount = 1024, 8
+	// A rise of the assured load by stepDeviations standard deviations is a step, and no fluctuation.
+	stepDeviations = 3
 )
 
 // layout says which of a pool's workers this shard and each gateway use.
 type layout struct {
 	// slotOrder numbers all slotCount slots of the pool in an order that every shard
 	// computes alike. allotted is the part of it with this shard's allottedSlots.
-	slotOrder, allotted      []*worker
-	slotCount, allottedSlots int64
+	slotOrder, allotted         []*worker
+	slotCount, allottedSlots    int64
+	capacityRPS, capacityTokens uint64
 	// stripeCount is how many times the numbering passes through slotOrder, taking an equal part of each worker's slots.
 	// With one stripe, shards own whole workers. With several, each has a part of every worker, so that no shard can fill
 	// one with long jobs, and a contract spreads over all machines. A large pool has one, which keeps each shard's packets
@@ -34,14 +37,10 @@ type layout struct {
 	addressCount   int
 	// maxWorkerSlots is the most declared slots of one worker.
 	maxWorkerSlots uint32
-	// maxLendable is the largest worker.lendable or, unless isSplit, worker.pinLimit.
-	maxLendable int32
-	// maxReservedSlots is the most slots of one worker that no lent job can pin.
-	maxReservedSlots int32
-	// reservedWorker has room for the largest slot share; see reserveLargestShare. It is nil without workers.
-	reservedWorker *worker
-	// isSplit is set if the slots are divided into reserved and lendable ones; see allotSlots.
-	isSplit bool
+	// maxUnreserved is the largest worker.unreserved.
+	maxUnreserved int32
+	// wideWorker keeps room for jobs of many sequences; see reserveSlots. It is nil without workers.
+	wideWorker *worker
 }
 
 // rebuildPools lays out each pool's workers, with no slots allotted.
@@ -50,7 +49,7 @@ func (v *inventory) rebuildPools() {
 		for _, w := range p.workers {
 			w.position = -1
 			w.sets = 0
-			w.slots, w.retainedSlots = 0, 0
+			w.slots = 0
 			p.refreshWorker(w)
 		}
 		p.workers = p.workers[:0]
@@ -82,7 +81,6 @@ func (p *pool) layOutWorkers(shardCount int) {
 			func(a, b *worker) int { return cmp.Compare(mixBits(uint64(a.id)), mixBits(uint64(b.id))) },
 		)
 	}
-	capacityRPS := 0.0
 	for position, w := range p.workers {
 		w.position = int32(position)
 		p.maxWorkerSlots = max(p.maxWorkerSlots, w.declaredSlots)
@@ -97,13 +95,14 @@ func (p *pool) layOutWorkers(shardCount int) {
 		}
 		p.workers[w.addressRange.from].addressRange.to = w.position + 1
 		p.slotCount += int64(w.declaredSlots)
-		capacityRPS += float64(w.capacityRPS)
+		p.capacityRPS += uint64(w.capacityRPS)
+		p.capacityTokens += uint64(w.capacityTokens)
 	}
 	for _, w := range p.workers {
 		w.addressRange = p.workers[w.addressRange.from].addressRange
 	}
-	if capacityRPS > 0 {
-		p.nominal = float64(p.slotCount) / capacityRPS
+	if p.capacityRPS > 0 {
+		p.nominal = float64(p.slotCount) / float64(p.capacityRPS)
 	}
 }
 
@@ -139,102 +138,29 @@ func sumFloats(values []float64) (sum float64) {
 	return sum
 }
 
-// slotRange is the slots from one index of layout.slotOrder up to another.
-type slotRange struct{ from, to int64 }
-
-func (r slotRange) countCommon(other slotRange) int32 {
-	return int32(max(min(r.to, other.to)-max(r.from, other.from), 0))
-}
-
-// growIfEmpty gives an empty range one slot below limit. Another shard has it too, but both make progress.
-func (r slotRange) growIfEmpty(limit int64) slotRange {
-	from := min(r.from, limit-1)
-	return slotRange{from, max(r.to, from+1)}
-}
-
-// divide returns the part of r that belongs to shard, by normalized weights.
-func (r slotRange) divide(weights []float64, shard protocol.ShardID) slotRange {
-	getBoundary := func(index int) int64 {
-		return r.from + int64(math.Round(sumFloats(weights[:index])*float64(r.to-r.from)))
-	}
-	return slotRange{getBoundary(int(shard)), getBoundary(int(shard) + 1)}
-}
-
-// allotSlots sets each worker.slots to its count in this shard's ranges of slotOrder.
-// A change of weights moves only the boundaries.
-//
-// With non-preemptive workers, the order begins with a reserved range for each shard's floors. Those depend on
-// the contracts alone and hold no pinned job, so a change of weights never hands a pinned slot to a floor.
+// allotSlots sets each worker.slots to its count in this shard's range of slotOrder. A change of weights moves only
+// the boundaries. A shard without a range gets one slot, which another shard has too, so that both make progress.
 func (p *pool) allotSlots(weights []float64, shard protocol.ShardID) {
-	var reserved, ownReserved slotRange
-	p.isSplit = len(weights) > 1 && p.hasNonPreemptive
-	if p.isSplit {
-		reserves := make([]float64, len(weights))
-		for index := range min(len(reserves), len(p.sharesByShard)) {
-			reserves[index] = p.sharesByShard[index] * getReserveFactor(sumFloats(p.sharesByShard))
-			weights[index] = max(weights[index]-reserves[index]/float64(p.slotCount), 0)
-		}
-		reserved.to = min(int64(math.Ceil(sumFloats(reserves))), p.slotCount)
-		ownReserved, weights = reserved.divide(normalize(reserves), shard), normalize(weights)
-		if int(shard) < len(p.sharesByShard) && p.sharesByShard[shard] > 0 {
-			ownReserved = ownReserved.growIfEmpty(reserved.to)
-		}
-	}
-	own := slotRange{reserved.to, p.slotCount}.divide(weights, shard)
-	if ownReserved.from == ownReserved.to {
-		own = own.growIfEmpty(p.slotCount)
-	}
-	p.allotted = p.allotted[:0]
-	p.allottedSlots = 0
-	p.maxLendable = 0
-	p.maxReservedSlots = 0
-	p.drained = false
+	getBoundary := func(index int) int64 { return int64(math.Round(sumFloats(weights[:index]) * float64(p.slotCount))) }
+	from := min(getBoundary(int(shard)), p.slotCount-1)
+	to := max(getBoundary(int(shard)+1), from+1)
 	for _, w := range p.slotOrder {
 		w.slots = 0
-		w.lendable = 0
-		w.retainedSlots = 0
-		w.pinLimit = int32(w.declaredSlots)
-		w.hasUsableOtherShardSlots = false
 	}
-	var slots slotRange
+	var start int64
 	for stripe := range p.stripeCount {
 		for _, w := range p.slotOrder {
 			declared := int64(w.declaredSlots)
-			slots = slotRange{slots.to, slots.to + declared*(stripe+1)/p.stripeCount - declared*stripe/p.stripeCount}
-			w.slots += slots.countCommon(ownReserved) + slots.countCommon(own)
-			if w.nonPreemptive && p.isSplit {
-				w.lendable += slots.countCommon(own)
-				w.pinLimit -= slots.countCommon(reserved)
-				w.hasUsableOtherShardSlots = w.hasUsableOtherShardSlots ||
-					slots.countCommon(reserved) > slots.countCommon(ownReserved)
-			}
+			end := start + declared*(stripe+1)/p.stripeCount - declared*stripe/p.stripeCount
+			w.slots += int32(max(min(end, to)-max(start, from), 0))
+			start = end
 		}
 	}
-	if p.hasNonPreemptive && !p.isSplit {
-		p.spreadReserve()
-	}
-	p.reserveLargestShare()
+	p.allotted, p.allottedSlots, p.drained = p.allotted[:0], 0, false
 	for _, w := range p.slotOrder {
-		if w.nonPreemptive {
-			p.maxReservedSlots = max(p.maxReservedSlots, int32(w.declaredSlots)-w.pinLimit)
-		} else {
-			p.maxReservedSlots = max(p.maxReservedSlots, int32(w.declaredSlots))
-		}
-	}
-	p.reserveWidestJob()
-	for _, w := range p.slotOrder {
-		if !w.nonPreemptive || !p.isSplit {
-			w.hasUsableOtherShardSlots = w.slots < int32(w.declaredSlots)
-		}
-		w.lendable = min(w.lendable, w.pinLimit)
-		if p.isSplit {
-			p.maxLendable = max(p.maxLendable, w.lendable)
-		} else {
-			p.maxLendable = max(p.maxLendable, w.pinLimit)
-		}
 		p.refreshWorker(w)
-		if slots := w.slots - w.retainedSlots; slots > 0 {
-			p.allotted, p.allottedSlots = append(p.allotted, w), p.allottedSlots+int64(slots)
+		if w.slots > 0 {
+			p.allotted, p.allottedSlots = append(p.allotted, w), p.allottedSlots+int64(w.slots)
 		}
 	}
 }
@@ -258,24 +184,19 @@ func (s *Scheduler) GetDemand() []protocol.Demand {
 }
 
 func (p *pool) getDemand(now protocol.Time) protocol.Demand {
-	getCount := func(priority protocol.Priority) int32 { return p.counts[priority] + p.queuedCounts[priority] }
-	demand := protocol.Demand{
+	// Fluctuations go to other shards' workers. A larger step is reported at once.
+	deviation := math.Sqrt(p.assuredMean)
+	current := float64(p.countAssuredSlots() + p.queuedAssured)
+	required := (max(p.assuredMean, current-stepDeviations*deviation) + deviation/2) / (1 + p.overlap)
+	failedSlots := uint32(p.allottedSlots - int64(p.totals.slots))
+	requiredSlots := min(int32(math.Ceil(required)), p.shardReserve)
+	return protocol.Demand{
 		Model:      p.model,
-		Borrowed:   uint32(getCount(protocol.PriorityBorrowed)),
+		Required:   uint32(requiredSlots) + failedSlots,
+		Reserve:    uint32(p.shardReserve) + failedSlots,
+		Borrowed:   uint32(min(p.queuedAssured+p.counts[rankOverdue], p.getSpareSlots())),
 		BestEffort: p.listClaims(now),
 	}
-	// Fluctuations go to other shards' workers. A larger step is reported at once.
-	deviation := math.Sqrt(p.conformingMean)
-	current := float64(getCount(protocol.PriorityConforming) - p.totals.unavailableConforming)
-	required := max(p.conformingMean, current-reserveDeviations*deviation) + deviation/2
-	required /= 1 + p.overlap // A job in transit holds no slot.
-	if p.isSplit {
-		required = float64(p.reserve) // no job could be preempted, so the slots must be allotted before a step in load
-	}
-	failedSlots := uint32(p.allottedSlots - int64(p.totals.slots))
-	demand.Required = min(uint32(math.Ceil(required)), uint32(p.reserve)) + failedSlots
-	demand.Reserve = uint32(p.reserve) + failedSlots
-	return demand
 }
 
 // listClaims groups the best-effort tenants by powers of two of their demand for each unit of weight.
@@ -283,8 +204,8 @@ func (p *pool) listClaims(now protocol.Time) (claims []protocol.Claim) {
 	const classesBelowOneSlot = 4
 	var slots, weights [65]float64
 	for _, f := range p.flows {
-		assigned := float64(f.counts[protocol.PriorityBestEffort])
-		queued := float64(f.queuedCounts[protocol.PriorityBestEffort])
+		assigned := float64(f.counts[rankBestEffort])
+		queued := float64(f.queuedBestEffort)
 		demand := max(f.usage, assigned/2) / (1 + p.overlap)
 		if queued > 0 || f.refusedAt != 0 && now.Sub(f.refusedAt) < backlogMemory {
 			// Gateways shed the rest of its demand unseen, so it may double with each allotment.

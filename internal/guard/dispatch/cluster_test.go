@@ -124,7 +124,7 @@ func (c *cluster) failOverShard(shard protocol.ShardID) {
 		if r.closed || r.tenant.shard != shard {
 			continue
 		}
-		priority := r.priority
+		priority := prioritiesByRank[r.rank]
 		r.Job = Job{
 			Index:      r.Index,
 			Gateway:    r.Gateway,
@@ -288,6 +288,7 @@ func (c *cluster) dispatchRequest(r *request, placement Placement) {
 		c.Dispatch(
 			r.worker,
 			&protocol.Dispatch{Handle: uint64(r.Index), Shard: r.tenant.shard, Ticket: protocol.DecisionID(r.Index), Size: size,
+				Tenant: r.tenant.id,
 				Body:   fmt.Appendf(nil, `{"max_tokens":%d,"n":%d}`, r.outputTokens, r.Features.Size.GetSequences()),
 				Stream: r.Features.Stream, Assignment: placement.ToAssignment(r.assignment, 0, time.Hour)},
 		)

@@ -45,6 +45,7 @@ const (
 	assuredTrialFactor = 4
 
 	referenceSampleCount = 64
+	congestionTimeout    = time.Second
 )
 
 // health is what the guard has measured of a worker.
@@ -55,7 +56,7 @@ type health struct {
 	reportedSlowUntil protocol.Time
 	// isStalled is set from a far overdue job or slot until a job completes at the usual speed.
 	isStalled bool
-	// congested is set from a rejection until the next completion; no job then queues behind the running ones.
+	// congested is set from a rejection until the next completion, or for congestionTimeout. No job then waits there.
 	congested bool
 	measured  bool
 	// isSuspect is set while catalog.Suspects lists the worker.
@@ -130,7 +131,7 @@ func (w *worker) checkTimers(now protocol.Time) {
 	if now >= w.reportedSlowUntil {
 		w.reportedSlowUntil = 0
 	}
-	if w.congested && p.isSplit && now.Sub(w.rejectedAt) >= otherShardRetryInterval {
+	if w.congested && now.Sub(w.rejectedAt) >= congestionTimeout {
 		w.congested = false // it may have no job of this shard to complete
 	}
 	w.isStalled = w.isStalled || w.hasFarOverdueJob()
@@ -156,7 +157,7 @@ func (w *worker) checkTimers(now protocol.Time) {
 // shouldWaitForSmallerTrial reports whether a conforming job would be late if w is still slow. A job that
 // fits the deadline is awaited for as long again as a best-effort job was.
 func (w *worker) shouldWaitForSmallerTrial(now protocol.Time, job *Job) bool {
-	return job.priority == protocol.PriorityConforming && now < w.trialAt.Add(2*assuredTrialFactor*w.trialInterval) &&
+	return job.isTimely && now < w.trialAt.Add(2*assuredTrialFactor*w.trialInterval) &&
 		job.expected*w.getSlowdown()*w.pool.cost.tailFactor+2*w.pool.overhead > job.flow.deadline
 }
 
@@ -164,16 +165,16 @@ func (w *worker) shouldWaitForSmallerTrial(now protocol.Time, job *Job) bool {
 // If it waited in vain for a slot that should have been released, the worker makes no progress.
 func (w *worker) recordRejection(now protocol.Time, job *Job) {
 	job.rejectionCount = min(job.rejectionCount, math.MaxUint8-1) + 1
-	if job.isSpeculative {
-		job.recordSpeculativeRejection(now, w)
-		return
+	job.rejectingWorker = w
+	if job.slotCount > 1 {
+		return // It needs all its slots at once, so its rejection says nothing about the worker.
 	}
 	if job.isSlowIfRejected && now < job.startsBy {
 		job.wasRejectedAsSlow = true
 		w.reportedSlowUntil = now.Add(toDuration(job.flow.deadline))
 		return
 	}
-	w.rejectedAt, w.otherShardLimit = now, 0
+	w.rejectedAt = now
 	if w.lastCompletion < job.assignedAt {
 		w.congested = true
 		w.isStalled = w.isStalled || job.isPromisedSlot && now >= job.startsBy
@@ -185,9 +186,6 @@ func (w *worker) recordCompletion(now protocol.Time, job *Job, outcome *protocol
 	w.congested = false
 	w.lastCompletion = now
 	w.recordDelivery(job.Gateway)
-	if w.nonPreemptive && job.priority != protocol.PriorityConforming {
-		w.adjustOtherShardLimit(outcome.WorkerQueue)
-	}
 	p := w.pool
 	prompt, output := job.Features.Size.PromptTokens, job.getTokensPerSlot(outcome.CompletionTokens)
 	ratio := max(outcome.Execution, timerGranularity).Seconds() / p.cost.predict(prompt, output)

@@ -59,7 +59,7 @@ func TestWorkersThatTheFloorsNeedStayInService(t *testing.T) {
 	s.setWorkerFault(time.Second, 20, simulator.Fault{Slowdown: 5})
 	p := s.run().schedulers[0].inventory.pools[0]
 	assert.Positive(t, p.totals.slowSlots)
-	assert.GreaterOrEqual(t, float64(p.totals.slots), 1.25*p.shareSum)
+	assert.GreaterOrEqual(t, float64(p.totals.slots), 1.25*0.5*float64(p.slotCount))
 }
 
 // newTrainedScheduler has two workers, and has seen only jobs of 16 tokens and testServiceTime.

@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"github.com/zeebo/xxh3"
-	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
@@ -55,7 +54,7 @@ func (v *inventory) applyCatalog(now protocol.Time, next *catalog.Catalog) {
 		v.updateSuspects(now)
 	}
 	if tenantsChanged || !catalog.IsSameList(previous.HeldSlots, next.HeldSlots) {
-		v.updateOtherShardSlots()
+		v.updateFormerShardSlots()
 	}
 	for index := range next.Models {
 		v.getPool(next.Models[index].ID).shortfall = next.Models[index].GetShortfallRPS() > 0
@@ -118,6 +117,7 @@ func (v *inventory) updateWorkers(now protocol.Time) (changed bool) {
 		w := v.getWorker(entry.ID, entry.ModelID)
 		if w.catalogVersion == 0 {
 			w.declaredSlots, w.capacityRPS = entry.Slots, entry.CapacityRPS
+			w.capacityTokens = entry.CapacityTokens
 			w.addressHash = xxh3.HashString(entry.Address)
 		}
 		v.workers[index], w.catalogVersion = w, v.workersVersion
@@ -150,79 +150,9 @@ func (v *inventory) updateWeights() {
 		p.backlogWeight = 0
 		for _, f := range p.flows {
 			f.weight = v.getWeight(f.tenant)
-			if f.queuedCounts[protocol.PriorityBestEffort] > 0 {
+			if f.queuedBestEffort > 0 {
 				p.backlogWeight += f.weight
 			}
 		}
 	}
-}
-
-// updateContracts derives the slot shares from the current and the scheduled
-// plans, so that slots are reserved before a higher floor takes effect.
-func (v *inventory) updateContracts() {
-	for _, p := range v.pools {
-		for _, f := range p.contracts {
-			f.share = 0
-			f.burst = 0
-			f.deadline = 0
-		}
-		p.contracts = p.contracts[:0]
-		p.shareSum = 0
-		p.sharesByShard = nil
-		p.maxConformingSlots = 0
-		p.minDeadline = 0
-		p.maxDeadline = 0
-		p.maxShare, p.secondShare = 0, 0
-	}
-	for _, plan := range v.catalog.Plans[v.planIndex:] {
-		shares := map[*pool][]float64{}
-		for index := range plan.Contracts {
-			contract := &plan.Contracts[index]
-			if tenant := v.catalog.GetTenant(contract.Tenant); tenant != nil && contract.FloorRPS > 0 {
-				p := v.addContract(contract, tenant)
-				byShard := shares[p]
-				*getEntry(&byShard, int(tenant.Shard)) += float64(contract.FloorRPS) * p.nominal
-				shares[p] = byShard
-				share := getEntry(&p.sharesByShard, int(tenant.Shard))
-				*share = max(*share, byShard[tenant.Shard])
-				p.maxConformingSlots = max(p.maxConformingSlots,
-					float64(contract.FloorRPS)*p.nominal+float64(contract.Burst))
-			}
-		}
-	}
-	for _, p := range v.pools {
-		p.updateLimits()
-		p.updatePromptLimit()
-		p.updatePreemption()
-		p.drained = false
-	}
-}
-
-// addContract adds a contract of tenant, and returns its pool. During a move, both shards serve the contract.
-// A sealed owner keeps its terms for the tickets that are still open there.
-func (v *inventory) addContract(contract *catalog.Contract, tenant *catalog.Tenant) *pool {
-	// The deadlines of every shard count, because workers pass between shards.
-	p := v.getPool(contract.Model)
-	deadline := max(contract.Deadline, time.Millisecond).Seconds()
-	if p.minDeadline == 0 || deadline < p.minDeadline {
-		p.minDeadline = deadline
-	}
-	p.maxDeadline = max(p.maxDeadline, deadline)
-	p.recordShare(contract.Tenant, float64(contract.FloorRPS)*p.nominal)
-	if !v.catalog.HasOwner(tenant, v.shard, catalog.OwnerSealed) {
-		return p
-	}
-	f := v.getFlow(&protocol.Features{Tenant: contract.Tenant, Model: contract.Model})
-	if f.deadline == 0 {
-		p.contracts, f.deadline = append(p.contracts, f), deadline
-		f.maxRequestTokens = contract.MaxRequestTokens
-	}
-	share := max(f.share, float64(contract.FloorRPS)*p.nominal)
-	if v.catalog.HasOwner(tenant, v.shard, catalog.OwnerSealing) {
-		p.shareSum += share - f.share
-	}
-	f.share = share
-	f.burst = max(f.burst, float64(contract.Burst), 1)
-	f.deadline = min(f.deadline, deadline)
-	return p
 }

@@ -21,79 +21,81 @@ type Job struct {
 	// IsBatch is that of the protocol.Attempt.
 	IsBatch bool
 
-	flow     *flow
-	subset   *subset // nil if the job may use any worker
-	priority protocol.Priority
-	length   lengthClass
+	flow   *flow
+	subset *subset // nil if the job may use any worker
 	// slotCount is the slots that the job occupies: one for each sequence, and at most all of one worker.
 	slotCount int32
-	// isLight is set for an assigned best-effort job whose tenant is below its fair share.
-	isLight bool
+	// rank is set for an assured job by flow.grantBudget, before each search for its worker.
+	rank rank
+	// isTimely is set for a conforming job that can still meet its deadline.
+	isTimely bool
+	// mayPreemptBorrowed is protocol.Assignment.PreemptsBorrowed, and isExclusive its IsExclusive.
+	mayPreemptBorrowed, isExclusive bool
+	// isShort says that the job's stated size lets an assured job wait for its end.
+	isShort bool
+	// isLong says that the job should hold its slots for many times the model's nominal execution time.
+	isLong bool
 	// rejectionCount counts the assignments that workers have rejected, up to 255.
 	rejectionCount uint8
 	// wasRejectedAsSlow is set once a worker has rejected the job because of overdue tokens. Another tenant's
 	// request may be the cause, and each rejection resends the body, so the job is not rejected early again.
 	wasRejectedAsSlow bool
-	// isPromisedSlot is set for an assigned conforming job whose worker should free a slot by startsBy.
-	isPromisedSlot bool
-	// isSlowIfRejected is set if it has Placement.RejectEarly and should find a free slot.
-	isSlowIfRejected bool
-	timerIndex       uint8
-	// isProvisional is set while the job counts in flow.provisionalCount. It is in
-	// assignedJobs.provisional, by its expiryNode, until it is demoted.
-	isProvisional bool
-	// isTracked is set while the job is in flow.trackedJobs, by its expiryNode.
-	isTracked bool
-	// isPromotable is set while the job is in flow.promotableJobs, by its expiryNode.
-	isPromotable bool
-	// isReturning is set while the job is in assignedJobs.returning, by its queueNode.
-	isReturning bool
-	// hasOutputLimit is set while the job is in assignedJobs.outputLimits, by its queueNode.
-	hasOutputLimit bool
-	// hasPinLimit is set for an assigned job that counts toward worker.pinLimit.
-	hasPinLimit bool
-	// isSpeculative is set for an assigned job that pinned slots or long-running jobs may keep from starting.
-	isSpeculative bool
-	// isDeferred is set while the job is in jobQueue.deferred, by its queueNode.
-	isDeferred bool
-	// skipsRejectingWorkers is set only during the first search of findWorkerForQueuedJob.
-	skipsRejectingWorkers bool
-	// skipsReservedWorker is set only during the second search of findWorker.
-	skipsReservedWorker bool
-	// isLongRunning is set for an assigned job that has outlasted its deadline, or is expected to.
-	isLongRunning bool
-	// isPreemptible is set for an assigned job whose worker had pinsOnlyUnary, if the job lacks ignoresCancel.
-	isPreemptible bool
-	// isPreemptibleEverywhere is set if its pool has pinsOnlyUnary, and the job lacks ignoresCancel.
-	isPreemptibleEverywhere bool
-	// isExclusive is protocol.Assignment.IsExclusive.
-	isExclusive bool
-	// hasMaxSlots is set if findWorkerWithinShare has reduced slotCount.
-	hasMaxSlots bool
 	// expected and bound are the guard's own estimate and upper estimate of the
 	// execution time in seconds, or 0 if unknown.
 	expected, bound float64
 
 	// While assigned:
-	worker          *worker
-	assignedAt      protocol.Time // 0 if restored
-	assignedAtStart uint32
+	worker *worker
+	// isFirm says that the job's rank does not return its slots, because the worker cannot preempt it.
+	// isPinned says that it also counts toward worker.unreserved.
+	isFirm, isPinned bool
+	// isDeferred is set for an assured job of several sequences that waits on its worker, where timely jobs overtake it.
+	isDeferred bool
+	// isPromisedSlot is set for a timely job whose worker should free a slot by startsBy.
+	isPromisedSlot bool
+	// isSlowIfRejected is set if it has Placement.RejectEarly and should find a free slot.
+	isSlowIfRejected bool
+	timerIndex       uint8
+	assignedAtStart  uint32
+	assignedAt       protocol.Time // 0 if restored
 	// dueAt is that of the job's jobTimer, at timerIndex, or 0. Another job may have replaced that timer.
 	dueAt protocol.Time
 	// startsBy is when the worker rejects the job if it still waits, or 0 if it was restored.
 	startsBy protocol.Time
 
-	losses     []loss // oldest first
-	hasHadLoss bool
-	// rejectingWorkers have rejected a speculative assignment, and retryAt ends the backoff after the last one.
-	rejectingWorkers []protocol.WorkerID
-	retryAt          protocol.Time
-	// firstRejectingWorker rejected the first speculative assignment, or is nil.
-	firstRejectingWorker *worker
+	losses []loss // oldest first
+	// rejectingWorker has rejected the job last.
+	rejectingWorker *worker
 
-	// While queued:
-	queued                bool
+	queued    bool
+	laneIndex uint8 // of a queued best-effort job
+	// An assigned job of rankBorrowed is in assignedJobs.borrowed, by its queueNode.
 	queueNode, expiryNode heapNode[Job]
+}
+
+// rank orders the jobs by their right to a slot.
+type rank uint8
+
+const (
+	// rankProtected jobs are within their contract's concurrency.
+	rankProtected rank = iota
+	// rankBorrowed jobs are beyond it, and have rankOverdue after their Placement.MinRunTime.
+	rankBorrowed
+	rankOverdue
+	rankBestEffort
+	rankCount
+)
+
+var (
+	ranksByPriority  = [...]rank{rankProtected, rankBorrowed, rankBestEffort}
+	prioritiesByRank = [rankCount]protocol.Priority{
+		protocol.PriorityConforming, protocol.PriorityBorrowed, protocol.PriorityBorrowed, protocol.PriorityBestEffort,
+	}
+)
+
+// isLate reports whether the job's deadline has passed. It would go first, and make others late too.
+func (j *Job) isLate(now protocol.Time) bool {
+	return getSecondsBetween(j.Arrival, now) > max(j.flow.deadline, minLateAge.Seconds())
 }
 
 // getTokensPerSlot divides a count of output tokens among the job's slots, which generate in parallel.
@@ -109,66 +111,36 @@ func (j *Job) getSlotCountOn(w *worker) int32 {
 	return min(j.slotCount, int32(max(w.declaredSlots, 1)))
 }
 
-// lengthClass says how soon a lent slot returns without preemption.
-type lengthClass uint8
-
-const (
-	// lengthShort jobs end soon enough for a conforming job to wait for them.
-	lengthShort lengthClass = iota
-	lengthMedium
-	// lengthLong jobs hold a slot for many times the model's nominal execution time.
-	lengthLong
-	lengthCount
-)
-
-const priorityCount = protocol.PriorityBestEffort + 1
-
 // Placement is where and how a job runs; see protocol.Assignment.
 type Placement struct {
-	Worker                protocol.WorkerID
-	Priority              protocol.Priority
-	Preempt               bool
-	PreemptAfter, MaxWait time.Duration
-	DemoteAfter           time.Duration
-	RejectEarly           bool
-	IsExclusive           bool
-	MaxSlots              uint32
-	MaxPromptDelay        time.Duration
-	OutputLimit           protocol.OutputLimit
-	PinLimit              protocol.PinLimit
-	MinRunTime            time.Duration
-}
-
-// NewRestoredPlacement returns the placement of an earlier leader's assignment, whose timers are not in the log.
-// A gateway may still dispatch it, and without MaxWait it would wait on the worker until request_timeout.
-// cancelDelay is the worker's. A job that left before it had passed would preempt again on its next worker.
-func NewRestoredPlacement(worker protocol.WorkerID, priority protocol.Priority, cancelDelay time.Duration) Placement {
-	placement := Placement{Worker: worker, Priority: priority, MaxWait: minWorkerWait}
-	if priority == protocol.PriorityConforming {
-		placement.Preempt = true
-		placement.MaxWait += max(cancelDelay, 0)
-	}
-	return placement
+	Worker                                 protocol.WorkerID
+	Priority                               protocol.Priority
+	Preempt, PreemptsBorrowed, RejectEarly bool
+	IsExclusive, IsLight                   bool
+	MaxSlots, UnreservedSlots              uint32
+	PreemptAfter, MaxWait                  time.Duration
+	Deadline, MinRunTime, MaxPromptDelay   time.Duration
 }
 
 // ToAssignment returns the placement as a worker receives it.
 func (p *Placement) ToAssignment(id, watermark protocol.AssignmentID, timeout time.Duration) protocol.Assignment {
 	return protocol.Assignment{
-		ID:             id,
-		Watermark:      watermark,
-		Priority:       p.Priority,
-		Preempt:        p.Preempt,
-		PreemptAfter:   p.PreemptAfter,
-		MaxWait:        p.MaxWait,
-		DemoteAfter:    p.DemoteAfter,
-		RejectEarly:    p.RejectEarly,
-		IsExclusive:    p.IsExclusive,
-		MaxSlots:       p.MaxSlots,
-		MaxPromptDelay: p.MaxPromptDelay,
-		OutputLimit:    p.OutputLimit,
-		PinLimit:       p.PinLimit,
-		MinRunTime:     p.MinRunTime,
-		Timeout:        timeout,
+		ID:               id,
+		Watermark:        watermark,
+		Priority:         p.Priority,
+		Preempt:          p.Preempt,
+		PreemptsBorrowed: p.PreemptsBorrowed,
+		RejectEarly:      p.RejectEarly,
+		IsExclusive:      p.IsExclusive,
+		IsLight:          p.IsLight,
+		MaxSlots:         p.MaxSlots,
+		UnreservedSlots:  p.UnreservedSlots,
+		PreemptAfter:     p.PreemptAfter,
+		MaxWait:          p.MaxWait,
+		Deadline:         p.Deadline,
+		MinRunTime:       p.MinRunTime,
+		MaxPromptDelay:   p.MaxPromptDelay,
+		Timeout:          timeout,
 	}
 }
 

@@ -65,8 +65,8 @@ func (a *adversary) propose(job *Job) protocol.Proposal {
 	c, s := a.cluster, a.cluster.schedulers[0]
 	trial := *job
 	p := s.prepareJob(c.Now, &trial)
-	if trial.priority == protocol.PriorityConforming && !trial.flow.isWithinShare(c.Now, &trial) {
-		trial.priority = protocol.PriorityBorrowed
+	if trial.Class == protocol.Assured {
+		trial.flow.grantBudget(c.Now, &trial)
 	}
 	proposal := protocol.Proposal{Present: true, Admit: true, Class: job.Class, Median: toDuration(trial.expected)}
 	var tier setMask

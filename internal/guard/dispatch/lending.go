@@ -2,17 +2,12 @@ package dispatch
 
 import (
 	"fmt"
-	"math"
 	"strings"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
-
-// cancelDeadlineDivisor gives the part of the shortest deadline that a preemption may take.
-// The rest of the slack, which is a third of the deadline, is for the commits.
-const cancelDeadlineDivisor = 4
 
 // Lending describes how many of a model's idle slots best-effort requests of any length can use.
 type Lending struct {
@@ -43,22 +38,18 @@ func GetLending(current *catalog.Catalog) (lendings []Lending) {
 
 func (p *pool) getLending() Lending {
 	lending := Lending{Model: p.model, Slots: uint32(p.slotCount), MaxCancelDelay: toDuration(p.getMaxCancelDelay())}
-	var preemptiveSlots, unpinnedSlots uint32
 	for _, w := range p.workers {
 		if !w.nonPreemptive {
-			preemptiveSlots += w.declaredSlots
 			continue
 		}
 		lending.NonPreemptiveWorkers++
-		unpinnedSlots += w.declaredSlots - uint32(w.pinLimit)
+		lending.ReservedSlots += w.declaredSlots - uint32(w.unreserved)
 		if delay := toDuration(w.cancelDelay); delay < 0 || lending.CancelDelay >= 0 && delay > lending.CancelDelay {
 			lending.CancelDelay = delay
 		}
 	}
 	lending.IsLentToStreams = p.pinsOnlyUnary && !p.limitsStreamPrompts
-	reserve := uint32(min(math.Ceil(p.getTotalReserve()), float64(p.slotCount)))
-	lending.ReservedSlots = max(reserve-min(reserve, preemptiveSlots), unpinnedSlots)
-	if lending.Slots-reserve < p.maxWorkerSlots {
+	if p.getExclusiveLimit() < int32(p.maxWorkerSlots) {
 		lending.MaxPromptTokens = p.maxSharedPromptTokens
 	}
 	return lending
@@ -96,20 +87,3 @@ func (l *Lending) explainReservedSlots() string {
 		l.ReservedSlots, l.Slots, l.NonPreemptiveWorkers, cause, l.MaxCancelDelay.Round(time.Millisecond),
 	)
 }
-
-// getMaxCancelDelay returns the longest cancel delay of a preemptive worker, in seconds.
-func (p *pool) getMaxCancelDelay() float64 { return p.minDeadline / cancelDeadlineDivisor }
-
-// isCancelTooSlow reports whether a preemption on w would make a conforming job late.
-func (w *worker) isCancelTooSlow() bool {
-	return w.pool.minDeadline > 0 && (w.cancelDelay < 0 || w.cancelDelay > w.pool.getMaxCancelDelay())
-}
-
-// getTotalReserve returns pool.reserve summed over all shards.
-func (p *pool) getTotalReserve() float64 {
-	mean := sumFloats(p.sharesByShard) * p.getTransitFactor()
-	return mean * getReserveFactor(mean)
-}
-
-// getTransitFactor returns the count of assigned jobs for each running one.
-func (p *pool) getTransitFactor() float64 { return 1 + p.overhead/max(p.nominal, minDivisorSeconds) }

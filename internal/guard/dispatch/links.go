@@ -68,7 +68,7 @@ func (w *worker) isLinkAvoided(now protocol.Time, job *Job) bool {
 		return false
 	}
 	trialAt := link.trialAt
-	if job.priority == protocol.PriorityConforming {
+	if job.isTimely {
 		trialAt = trialAt.Add(assuredTrialFactor * link.trialInterval)
 		if now >= getEarliestTrialTime(link.trialAt, link.trialInterval) && w.pool.areReachableSlotsFull(job.Gateway) {
 			return false
@@ -80,10 +80,10 @@ func (w *worker) isLinkAvoided(now protocol.Time, job *Job) bool {
 // areReachableSlotsFull reports whether conforming jobs fill the normal workers to which gateway has no failedLink.
 // Gateway 0 has none. A trial then ignores its backoff, because the job would wait on any other worker.
 func (p *pool) areReachableSlotsFull(gateway protocol.Incarnation) bool {
-	slotCount, jobCount := p.totals.slots, p.counts[protocol.PriorityConforming]-p.totals.unavailableConforming
+	slotCount, jobCount := p.totals.slots, p.countAssuredSlots()
 	for w := range p.failedLinks[gateway] {
 		slotCount -= w.totals.slots
-		jobCount -= w.counts[protocol.PriorityConforming] - w.totals.unavailableConforming
+		jobCount -= w.counts[rankProtected] + w.counts[rankBorrowed] - w.totals.unavailableAssured
 	}
 	return jobCount >= max(slotCount, 1)
 }

@@ -25,7 +25,6 @@ func (j *Job) recordLoss(now protocol.Time) {
 		entry.worker = j.worker.id
 	}
 	j.losses = append(j.losses, entry)
-	j.hasHadLoss = true
 }
 
 // removeDisprovedLosses forgets the due losses whose gateway holds the job again and whose worker is live. By then

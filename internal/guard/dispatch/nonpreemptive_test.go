@@ -70,14 +70,15 @@ func TestFloorsHoldOnFewNonPreemptiveWorkers(t *testing.T) {
 	}
 }
 
-func TestNonPreemptiveSlotsAreLentToJobsThatAreAboutToEnd(t *testing.T) {
+func TestJobsThatAreNotShortFillTheUnreservedSlots(t *testing.T) {
 	s := newScenario(neverCancels, shortCommit)
 	s.runTime = 6 * time.Second
 	s.addContracts(0.5, 5*time.Second)
 	s.addTenants(3, tenantSpec{rate: 2000, size: newFixedSize(110 * time.Millisecond)})
 	c := s.run()
 	assertLatencyFloor(t, c, contractCount)
-	assert.Greater(t, c.useful, 0.6)
+	lending := GetLending(c.catalog)[0]
+	assert.Greater(t, c.useful, 1-float64(lending.ReservedSlots)/float64(lending.Slots))
 }
 
 func TestShardsShareOneNonPreemptiveSlot(t *testing.T) {
@@ -98,7 +99,7 @@ func TestShardsShareOneNonPreemptiveSlot(t *testing.T) {
 	}
 }
 
-// The flood's shard owns only the slots beyond the reserves, so most of its jobs run in other shards' slots.
+// About half of the flood's jobs are short. The reserve leaves the others a third of the slots.
 func TestIdleFloorsOfNonPreemptiveWorkersAreLentToAnotherShard(t *testing.T) {
 	s := newScenario(neverCancels, 10*time.Millisecond)
 	s.runTime = 4 * time.Second
@@ -106,5 +107,5 @@ func TestIdleFloorsOfNonPreemptiveWorkersAreLentToAnotherShard(t *testing.T) {
 	s.addTenants(1, tenantSpec{rate: 6000, size: drawInteractiveSize})
 	c := s.runOnShards(len(s.tenants))
 	assertLatencyFloor(t, c, contractCount)
-	assert.Greater(t, c.useful, 0.88)
+	assert.Greater(t, c.useful, 0.7)
 }

@@ -9,14 +9,10 @@ import (
 )
 
 const (
-	anyFree      = setFree | setFreeNonPreemptive
-	anyQueueable = setQueueable | setQueueableNonPreemptive
-	anyYielding  = setYielding | setYieldingNonPreemptive
-
 	// maxHeadroomOverlap is the most idle time, as a fraction of a slot, that is spent on starting
-	// conforming jobs at once.
+	// timely jobs at once.
 	maxHeadroomOverlap = 0.13
-	// leaderWaitDivisor gives the part of its slack for which a conforming job waits for any free slot.
+	// leaderWaitDivisor gives the part of its slack for which a timely job waits for any free slot.
 	leaderWaitDivisor = 4
 	// maxSampleCount workers are compared when two may not include a good one.
 	maxSampleCount = 8
@@ -40,132 +36,94 @@ type tiers [8]setMask
 
 // getTiers returns where a job may run now.
 func getTiers(job *Job) tiers {
-	p, f := job.flow.pool, job.flow
-	if job.isExclusive && p.totals.pinned+job.slotCount > p.getPinnedLimit() {
+	p := job.flow.pool
+	trial, otherShard := setAssuredTrial, setOtherShard
+	if job.rank == rankBestEffort {
+		trial, otherShard = setTrial, 0
+	} else if !job.mayPreemptBorrowed {
+		otherShard = 0
+	}
+	switch {
+	case job.isExclusive && p.exclusiveSlots+job.slotCount > p.getExclusiveLimit():
+		return tiers{}
+	case p.totals.slots == 0 && p.totals.slowSlots == 0:
+		return tiers{trial, otherShard, setUnavailable}
+	case p.totals.slots == 0:
+		return tiers{trial, otherShard, setSlow}
+	case job.rank == rankBestEffort:
+		return p.getBestEffortTiers(job)
+	case job.mayPinSlots() && p.isAllNonPreemptive && job.slotCount == 1:
+		return tiers{trial, setPinnable, setSlow}
+	case job.isTimely && job.rank == rankProtected:
+		return tiers{trial, setFree, setYielding, setOverdue, setClaimable, setBacklog, otherShard, setSlow}
+	case job.mayPreemptBorrowed:
+		return tiers{trial, setFree, setYielding, setOverdue, setBacklog, otherShard, setSlow}
+	default:
+		return tiers{trial, setFree, setYielding, setSlow}
+	}
+}
+
+func (p *pool) getBestEffortTiers(job *Job) tiers {
+	if job.isLong && p.longSlots > 0 && p.longSlots+job.slotCount > p.getLongLimit() {
 		return tiers{}
 	}
-	trial := setTrial
-	if job.Class == protocol.Assured {
-		trial = setAssuredTrial
-	}
-	var otherShard setMask
-	if job.priority == protocol.PriorityConforming {
-		otherShard = setOtherShard
-	} else if job.length == lengthShort {
-		otherShard = setOtherShardIdle
-	}
-	if p.totals.slots == 0 {
-		if p.totals.slowSlots == 0 {
-			return tiers{trial, otherShard, setUnavailable}
-		}
-		return tiers{trial, otherShard, setSlow}
-	}
-	if job.priority == protocol.PriorityConforming {
-		return tiers{trial, anyFree, anyYielding, setClaimable, setLendable, setBacklog, otherShard, setSlow}
-	}
-
-	borrowed := job.priority == protocol.PriorityBorrowed
-	// An in-floor job may always use its own contract's share.
-	usedSlots := f.counts[protocol.PriorityConforming] + f.counts[protocol.PriorityBorrowed]
-	ownShare := borrowed && float64(usedSlots+job.slotCount-1) < f.share
-	if job.length == lengthLong && !ownShare {
-		longCount := p.getLongCount()
-		if borrowed {
-			longCount = p.longCounts[protocol.PriorityBorrowed]
-		}
-		if longCount > 0 && longCount+job.slotCount > p.getLongLimit() {
-			return tiers{}
-		}
-	}
-	allowed := ^setMask(0)
-	if job.mayPinSlots() && !ownShare {
-		if p.totals.pinned+job.slotCount > p.getPinnedLimit() {
-			allowed &^= nonPreemptiveSets | setLendable
-		} else if p.isSplit {
-			allowed &^= nonPreemptiveSets
-		}
-	}
-	lendable := setLendable & allowed
-	free, queueable := anyFree&allowed, anyQueueable&allowed
-	if !ownShare && p.totals.free <= p.getFreeHeadroom() {
+	free, queueable := setFree, setQueueable
+	if headroom := p.getFreeHeadroom(); p.totals.free <= headroom {
 		// Refilling the workers' queues would keep slots from becoming free.
 		// That is worth its cost only for a long commit delay.
 		free = 0
-		if p.overlap < maxHeadroomOverlap && p.totals.free < p.getFreeHeadroom() {
+		if p.overlap < maxHeadroomOverlap && p.totals.free < headroom {
 			queueable = 0
 		}
 	}
 	// The workers' queues need only cover the commit delay, which is negligible for a long job.
 	waiting := p.totals.assigned + p.totals.free - p.totals.slots
-	// A conforming job in the leader's queue needs a slot to become free.
-	isAwaited := p.queuedCounts[protocol.PriorityConforming] > 0
-	if job.length == lengthLong || isAwaited || float64(waiting) >= float64(p.totals.slots)*queueDepthFactor*p.overlap {
+	if job.isLong || p.isSlotAwaited || float64(waiting) >= float64(p.totals.slots)*queueDepthFactor*p.overlap {
 		queueable = 0
 	}
-	if borrowed && (ownShare || !p.isBestEffortStarved()) {
-		return tiers{trial, free, lendable, anyYielding & allowed, queueable, otherShard, setSlow}
+	if job.mayPinSlots() && free|queueable != 0 {
+		return tiers{setTrial, setPinnable, setSlow}
 	}
-	return tiers{trial, free, lendable, setSlow, queueable, otherShard}
+	return tiers{setTrial, free, setSlow, queueable}
 }
 
-// searchTiers returns the worker for a job, or nil, and the override of the
-// proposed workers. A proposal is followed only within the best tier that has a
-// worker, so it can never do worse than an unlucky choice of the baseline policy.
+// findWorker returns the worker for a job, or nil, and the override of the proposed workers.
+func (s *workerSelector) findWorker(now protocol.Time, job *Job) (w *worker, override protocol.Override) {
+	p := job.flow.pool
+	if job.Class == protocol.Assured && !job.flow.grantBudget(now, job) {
+		return nil, s.getOverride(job)
+	}
+	w, override = s.searchTiers(now, job)
+	p.isSlotAwaited = p.isSlotAwaited || w == nil && job.isTimely && job.slotCount == 1 && !job.mayPinSlots()
+	return w, override
+}
+
+// searchTiers takes a worker from the best tier that has one. A proposal is followed only within that tier,
+// so it can never do worse than an unlucky choice of the baseline policy.
 func (s *workerSelector) searchTiers(now protocol.Time, job *Job) (*worker, protocol.Override) {
 	p := job.flow.pool
 	candidates := getTiers(job)
-	var lagging *worker // the best choice so far, if it is too slow for the job
+	var lagging *worker // the best choice so far, if it is too slow or too full for the job
 	for index, tier := range &candidates {
-		tier &= p.sets.nonEmpty
-		if tier == 0 {
+		switch {
+		case tier&p.sets.nonEmpty == 0:
 			continue
-		}
-		if tier == setTrial && job.subset != nil {
+		case tier == setTrial && job.subset != nil:
 			if w := p.findTrialWorker(job.subset); w != nil && w.isEligibleFor(now, job) {
-				_, override := s.checkProposedWorkers(job, 0)
-				return w, override
+				return w, s.getOverride(job)
 			}
 			continue
-		}
-		if tier&(anyYielding|setClaimable|setBacklog) != 0 && !job.skipsReservedWorker && p.shouldWaitForFreeSlot(now, job) {
-			lagging = nil
-			break
-		}
-		proposed, override := s.checkProposedWorkers(job, tier)
-		if proposed != nil && !proposed.isEligibleFor(now, job) {
-			proposed, override = nil, protocol.OverrideWorkerRisk
-		}
-		if s.monitor.fallback {
-			proposed = nil
-		}
-		// In a saturated pool, few samples lie in a subset, so spreading would only cost CPU.
-		if tier&anyFree != 0 && job.needsSpreading() && (job.subset == nil || !p.isSaturated()) {
-			if w := s.spreadJob(now, job, tier, proposed); w != nil && w.isEligibleFor(now, job) {
-				// After a slowdown, the slow workers soon have a shard's only free slots.
-				if (w.hasOverdueJob() || w.sibling.hasOverdueJob()) && p.sets.nonEmpty&anyYielding != 0 {
-					lagging = w
-					continue
-				}
-				if proposed != nil && w != proposed {
-					override = protocol.OverrideWorkerRisk
-				}
-				return w, override
-			}
-		}
-		if proposed != nil {
-			return proposed, override
-		}
-		w := s.chooseWorker(now, job, tier)
-		if !w.isEligibleFor(now, job) {
-			w = findEligibleWorker(now, job, tier, int(w.position))
-		}
-		if w == nil || tier == setLendable && w.wouldPinOtherShardSlots(job) {
+		case tier&(setYielding|setOverdue|setClaimable|setBacklog) != 0 && p.shouldWaitForFreeSlot(now, job):
+			return nil, s.getOverride(job)
+		case tier == setSlow && job.isTimely && p.totals.slots > 0 &&
+			getSecondsBetween(job.Arrival, now) < p.getSlack(job.flow.deadline):
 			continue
 		}
-		if tier == setAssuredTrial && w.shouldWaitForSmallerTrial(now, job) {
+		w, override := s.chooseWorker(now, job, tier)
+		if w == nil || tier == setAssuredTrial && w.shouldWaitForSmallerTrial(now, job) {
 			continue
 		}
-		if job.priority == protocol.PriorityConforming && tier != setAssuredTrial && w.isTooSlowFor(job) {
+		if job.isTimely && tier != setAssuredTrial && w.isRiskyFor(job, tier) {
 			lagging = cmp.Or(lagging, w)
 			continue
 		}
@@ -176,14 +134,60 @@ func (s *workerSelector) searchTiers(now protocol.Time, job *Job) (*worker, prot
 		}
 		return w, override
 	}
-	_, override := s.checkProposedWorkers(job, 0)
-	return lagging, override
+	return lagging, s.getOverride(job)
+}
+
+// chooseWorker returns an eligible worker of tier, which is not empty, or nil. Each source of candidates, such as the
+// learner, is asked here. The tier has already settled the job's rights, so no source can break a promise.
+func (s *workerSelector) chooseWorker(now protocol.Time, job *Job, tier setMask) (*worker, protocol.Override) {
+	p := job.flow.pool
+	w, override := s.checkProposedWorkers(job, tier)
+	if w != nil && !w.isEligibleFor(now, job) {
+		w, override = nil, protocol.OverrideWorkerRisk
+	}
+	if s.monitor.fallback {
+		w = nil
+	}
+	// In a saturated pool, few samples lie in a subset, so spreading would only cost CPU.
+	if tier == setFree && job.needsSpreading() && (job.subset == nil || !p.isSaturated()) {
+		if spread := s.spreadJob(now, job, tier, w); spread != nil && spread.isEligibleFor(now, job) {
+			if w != nil && spread != w {
+				override = protocol.OverrideWorkerRisk
+			}
+			return spread, override
+		}
+	}
+	if w != nil {
+		return w, override
+	}
+	if w = p.findPackingWorker(now, job, tier); w == nil || s.getPreferenceWeight(job, tier) != 0 {
+		w = s.sampleWorker(job, tier)
+	}
+	if !w.isEligibleFor(now, job) {
+		w = findEligibleWorker(now, job, tier, int(w.position))
+	}
+	return w, override
+}
+
+// isRiskyFor reports whether a later tier may be better for a timely job. After a slowdown, the slow workers soon have
+// a shard's only free slots.
+func (w *worker) isRiskyFor(job *Job, tier setMask) bool {
+	return w.isTooSlowFor(job) || w == job.rejectingWorker || w.getMissingSlots(job, tier) > 0 ||
+		tier == setFree && job.needsSpreading() && (w.hasOverdueJob() || w.sibling.hasOverdueJob())
 }
 
 // isEligibleFor applies the conditions that depend on the job, and so are in no worker set.
 func (w *worker) isEligibleFor(now protocol.Time, job *Job) bool {
-	return w.hasUnpinnedSlotsFor(now, job) && !job.isSkippingWorker(w) && !w.isLinkAvoided(now, job) &&
-		!w.isBlockedByLongRunningJobs(job)
+	if job.pinsSlotsOn(w) {
+		pinned := w.pinned
+		if job.slotCount > 1 && job.rank == rankBorrowed && !job.isTimely {
+			pinned = 0 // It waits on the worker, which meanwhile lets no other job pin a slot.
+		}
+		if pinned+job.getSlotCountOn(w) > w.unreserved {
+			return false
+		}
+	}
+	return (job.Features.Size.Sequences <= 1 || !job.isNarrowed(w) || w.unaryTokenTime != 0) && !w.isLinkAvoided(now, job)
 }
 
 // findEligibleWorker returns the best of the next maxSampleCount eligible workers of tier, or nil.
@@ -206,16 +210,20 @@ func findEligibleWorker(now protocol.Time, job *Job, tier setMask, start int) (b
 	return best
 }
 
-// shouldWaitForFreeSlot reports whether a conforming job stays in the leader's queue, although a full
-// worker could take it. There it gets the next slot of any worker, which comes far sooner than
-// the next slot of one. It waits only briefly, only while jobs end that often, and not while
-// long jobs exceed their limit, which only preemption corrects.
+// shouldWaitForFreeSlot reports whether a timely job stays in the leader's queue, although a full worker could take it.
+// There it gets the next slot of any worker, which comes far sooner than the next slot of one. It waits only briefly,
+// only while jobs end that often, and not while long jobs exceed their limit, which only preemption corrects.
 func (p *pool) shouldWaitForFreeSlot(now protocol.Time, job *Job) bool {
 	limit := p.getSlack(job.flow.deadline) / leaderWaitDivisor
-	return job.priority == protocol.PriorityConforming && p.overlap < maxHeadroomOverlap &&
-		p.getLongCount() <= p.getLongLimit() &&
-		math.Abs(getSecondsBetween(job.Arrival, now)) < limit &&
-		getSecondsBetween(p.lastCompletion, now) < limit
+	return job.isTimely && p.totals.free <= p.getFreeHeadroom() && p.overlap < maxHeadroomOverlap &&
+		p.longSlots <= p.getLongLimit() &&
+		math.Abs(getSecondsBetween(job.Arrival, now)) < limit && getSecondsBetween(p.lastCompletion, now) < limit
+}
+
+// getOverride returns why a job's proposed workers are not used, if no tier has considered them.
+func (s *workerSelector) getOverride(job *Job) protocol.Override {
+	_, override := s.checkProposedWorkers(job, 0)
+	return override
 }
 
 // checkProposedWorkers returns the first proposed worker that is in tier, or the reason why
@@ -227,7 +235,7 @@ func (s *workerSelector) checkProposedWorkers(job *Job, tier setMask) (*worker, 
 	}
 	if job.Class == protocol.Assured {
 		// The choice among full workers decides the wait and the preemptions, so it is never the learner's.
-		tier &= anyFree
+		tier &= setFree | setPinnable
 	}
 	for _, id := range job.Proposal.Workers {
 		if id == 0 {
@@ -238,7 +246,7 @@ func (s *workerSelector) checkProposedWorkers(job *Job, tier setMask) (*worker, 
 		case w == nil || w.pool != job.flow.pool || w.position < 0:
 			override = max(override, protocol.OverrideUnknownWorker)
 		case w.state != stateNormal ||
-			job.priority == protocol.PriorityConforming && (w.hasOverdueJob() || w.isTooSlowFor(job)):
+			job.isTimely && (w.hasOverdueJob() || w.isTooSlowFor(job)):
 			override = max(override, protocol.OverrideWorkerSlow)
 		case job.subset.getDistance(w) > 0 && !job.subset.sharesAddress(w):
 			override = protocol.OverrideOutsideSubset
@@ -264,13 +272,17 @@ func (s *workerSelector) sampleWorker(job *Job, tier setMask) (best *worker) {
 	weight := s.getPreferenceWeight(job, tier)
 	if weight > 0 {
 		sampleCount = preferenceSampleCount
-	} else if job.slotCount > 1 ||
-		job.priority == protocol.PriorityConforming && tier&(setClaimable|setBacklog) != 0 {
+	} else if job.slotCount > 1 || tier&(setOverdue|setClaimable|setBacklog|setOtherShard) != 0 ||
+		job.isTimely && p.hasNonPreemptive && p.allottedSlots < p.slotCount {
 		sampleCount = maxSampleCount
 	}
 	var bestScore float32
-	// More samples are drawn only while every one so far has a penalty.
-	for count := 0; count < sampleCount || count < maxSampleCount && bestScore >= outsidePenalty; count++ {
+	if w := p.wideWorker; job.slotCount > 1 && job.rank != rankBestEffort && w.sets&tier != 0 {
+		best, bestScore = w, w.getLoad(job, tier)+w.getPenalty(job, tier)
+	}
+	// More samples are drawn only while every one so far has a penalty, or is the one that long jobs avoid.
+	isPoor := func(w *worker, score float32) bool { return score >= outsidePenalty || w == p.wideWorker }
+	for count := 0; count < sampleCount || count < maxSampleCount && isPoor(best, bestScore); count++ {
 		w := p.workers[p.sets.findNext(tier, p.drawPosition(job.subset, count, s.random.Uint64()))]
 		score := w.getLoad(job, tier) + w.getPenalty(job, tier)
 		if weight > 0 {
@@ -284,21 +296,21 @@ func (s *workerSelector) sampleWorker(job *Job, tier setMask) (best *worker) {
 	return best
 }
 
-// getLoad returns the fraction of w's slots in tier that are taken by jobs which do not yield to this one.
+// getLoad returns about the fraction of w's slots in tier that are taken by jobs which do not yield to this one.
 func (w *worker) getLoad(job *Job, tier setMask) float32 {
 	load := w.assigned
 	switch {
+	case job.rank != rankBestEffort && w.isSharedWithoutPreemption():
+		return float32(w.counts[rankProtected]-w.pinned+1) / float32(int32(w.declaredSlots)-w.unreserved+1)
 	case tier == setOtherShard:
-		return float32(w.counts[protocol.PriorityConforming]) / float32(w.declaredSlots)
-	case tier == setOtherShardIdle:
-		return float32(w.assigned-w.slots) / (w.otherShardLimit + 1)
-	case job.priority != protocol.PriorityBestEffort && tier&anyFree == 0:
-		// Best-effort jobs yield, but those of light tenants should not have to.
-		const lightWeight = 4
-		load += w.totals.pinned - w.counts[protocol.PriorityBestEffort] + lightWeight*w.lightCount
+		return float32(w.counts[rankProtected]+w.counts[rankBorrowed]) / float32(w.declaredSlots)
+	case job.rank != rankBestEffort && tier&(setFree|setPinnable) == 0:
+		load -= w.counts[rankBestEffort]
 	}
-	if job.priority == protocol.PriorityConforming && (tier&anyFree == 0 || job.Features.Size.MaxTokens == 0) {
-		load += w.unboundedCount
+	// A job of many sequences needs room on one worker, and nothing takes it back from a protected job.
+	if w == w.pool.wideWorker && job.rank == rankProtected && (job.bound == 0 || job.bound > job.flow.deadline) &&
+		len(w.pool.contracts) > 1 && job.slotCount == 1 {
+		load += w.slots
 	}
 	return float32(load) / float32(max(w.slots, 1))
 }
@@ -308,11 +320,11 @@ func (w *worker) getPenalty(job *Job, tier setMask) (penalty float32) {
 	if missingSlots := w.getMissingSlots(job, tier); missingSlots > 0 {
 		penalty += outsidePenalty * (1 + float32(missingSlots)/float32(job.slotCount))
 	}
-	if job.subset.getDistance(w) > 0 {
+	if job.subset.getDistance(w) > 0 || w == job.rejectingWorker {
 		penalty += outsidePenalty
 	}
 	switch {
-	case job.priority != protocol.PriorityConforming:
+	case !job.isTimely:
 	case w.isTooSlowFor(job):
 		penalty += tooSlowPenalty
 	case w.hasOverdueJob():
@@ -321,17 +333,16 @@ func (w *worker) getPenalty(job *Job, tier setMask) (penalty float32) {
 	return penalty
 }
 
-// getMissingSlots returns how many slots a job of several sequences lacks on w, which has one for it in tier.
+// getMissingSlots returns how many slots a job may lack on w, although w is in tier.
 func (w *worker) getMissingSlots(job *Job, tier setMask) int32 {
-	if job.slotCount == 1 {
+	usedSlots := w.assigned - w.slots
+	switch {
+	case job.rank != rankBestEffort && w.isSharedWithoutPreemption(): // Other shards may pin every unreserved slot.
+		usedSlots = w.counts[rankProtected] - w.pinned + w.unreserved - int32(w.declaredSlots)
+	case job.slotCount == 1:
 		return 0
+	case tier != setFree && job.rank != rankBestEffort:
+		usedSlots = w.counts[rankProtected] - w.slots
 	}
-	if tier == setLendable && job.priority != protocol.PriorityConforming && job.mayPinSlots() {
-		return max(w.totals.pinned+job.getSlotCountOn(w)-w.lendable, 0)
-	}
-	usedSlots := w.assigned
-	if tier&anyFree == 0 && job.priority != protocol.PriorityBestEffort {
-		usedSlots = w.counts[protocol.PriorityConforming] + w.totals.pinned
-	}
-	return max(usedSlots+job.getSlotCountOn(w)-w.slots, 0)
+	return max(usedSlots+job.getSlotCountOn(w), 0)
 }

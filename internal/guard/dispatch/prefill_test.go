@@ -8,8 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/storage/catalog"
-
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 // newPrefillScheduler has workers that read 75 prompt tokens in the longest allowed cancel delay.
@@ -69,10 +67,18 @@ func TestPromptLimitAppliesToEachEmbeddingInput(t *testing.T) {
 	}
 }
 
+func newNonPreemptiveScheduler() *Scheduler {
+	setup := newScenario(neverCancels, shortCommit)
+	setup.workers, setup.tenants = 1, []tenantSpec{{floorRPS: 100}, {}}
+	s := New(Config{})
+	s.SetCatalog(testEpoch, setup.buildCatalog())
+	return s
+}
+
 func TestBestEffortEmbeddingIsShortByItsInput(t *testing.T) {
-	s := newTestScheduler(1)
+	s := newNonPreemptiveScheduler()
 	first := newJob(bestEffortTenant, testEpoch)
-	s.Submit(testEpoch, first)
+	s.prepareJob(testEpoch, first)
 	p := first.flow.pool
 	for range 4 * trainedSampleCount {
 		p.cost.train(8, 0, 0.005/p.cost.predict(8, 0))
@@ -85,7 +91,7 @@ func TestBestEffortEmbeddingIsShortByItsInput(t *testing.T) {
 		job.Features.Size.PromptTokens, job.Features.Size.MaxTokens = test.promptTokens, 0
 		job.MaxInputTokens, job.flow = test.inputTokens, first.flow
 		p.estimateJob(testEpoch, job)
-		assert.Equal(t, test.isShort, job.length == lengthShort, test)
+		assert.Equal(t, test.isShort, job.isShort, test)
 	}
 }
 
@@ -93,7 +99,7 @@ func TestBestEffortEmbeddingIsShortByItsInput(t *testing.T) {
 // 1,000 tokens in 5 ms.
 func isEmbeddingShort(sampleCount int, inputCount uint32) bool {
 	first := newJob(bestEffortTenant, testEpoch)
-	newTestScheduler(1).Submit(testEpoch, first)
+	newNonPreemptiveScheduler().prepareJob(testEpoch, first)
 	p := first.flow.pool
 	for range sampleCount {
 		p.cost.train(1000, 0, 0.005/p.cost.predict(1000, 0))
@@ -102,7 +108,7 @@ func isEmbeddingShort(sampleCount int, inputCount uint32) bool {
 	job.Features.Size.PromptTokens, job.Features.Size.MaxTokens = inputCount, 0
 	job.MaxInputTokens, job.IsBatch, job.flow = 1, inputCount > 1, first.flow
 	p.estimateJob(testEpoch, job)
-	return job.length == lengthShort
+	return job.isShort
 }
 
 func TestEmbeddingBatchIsNotShortByItsTokenSum(t *testing.T) {
@@ -112,14 +118,10 @@ func TestEmbeddingBatchIsNotShortByItsTokenSum(t *testing.T) {
 
 func TestSmallEmbeddingBatchMayBorrowTheReserve(t *testing.T) {
 	const reason = "a batch of 2 tokens is not short"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		assert.True(t, isEmbeddingShort(4*trainedSampleCount, 2), reason)
-	})
+	assert.True(t, isEmbeddingShort(4*trainedSampleCount, 2), reason)
 }
 
 func TestNewLeaderLendsTheReserveToAnEmbedding(t *testing.T) {
 	const reason = "an input of 1 token is not short"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		assert.True(t, isEmbeddingShort(0, 1), reason)
-	})
+	assert.True(t, isEmbeddingShort(0, 1), reason)
 }

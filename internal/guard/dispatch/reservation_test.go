@@ -77,10 +77,10 @@ func TestLendingCountsTheSlotsReservedForAWideJob(t *testing.T) {
 	for range lending.Slots {
 		s.Submit(testEpoch, newLongJob(3))
 	}
-	assert.EqualValues(t, s.inventory.pools[0].totals.pinned, lending.Slots-lending.ReservedSlots)
+	assert.EqualValues(t, s.inventory.pools[0].counts[rankBestEffort], lending.Slots-lending.ReservedSlots)
 }
 
-// A job of 150 ms is not short, so past its deadline it needs slots within worker.pinLimit.
+// A job of 150 ms is not short, so past its deadline it needs slots within worker.unreserved.
 func TestWideJobPastItsDeadlineGetsLendableSlots(t *testing.T) {
 	for workerCount, sequences := range map[int]uint32{2: 9, 4: 10} {
 		s := newWideJobScenario(workerCount, 1, 0)

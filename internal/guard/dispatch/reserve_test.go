@@ -47,7 +47,7 @@ func TestLearnerCannotChooseWhereTheReserveIs(t *testing.T) {
 			for _, w := range workers {
 				freeRPS = append(freeRPS, float64(w.capacityRPS)*float64(w.slots-w.assigned)/float64(w.slots))
 			}
-			assert.Greater(t, int(workers[0].pool.totals.pinned), s.workers*s.slots/2, "lent slots")
+			assert.Greater(t, int(workers[0].pool.counts[rankBestEffort]), s.workers*s.slots/2, "lent slots")
 			assert.GreaterOrEqual(t, sumFloats(freeRPS), 1.25*floorRPS)
 			assert.GreaterOrEqual(t, sumFloats(freeRPS)-slices.Max(freeRPS), 1.25*floorRPS, "after the loss of a worker")
 		})
@@ -98,10 +98,10 @@ func TestLossOfWorkersTakesOnlyTheirPartOfTheReserve(t *testing.T) {
 	s.SetCatalog(testEpoch, setup.buildCatalog())
 	var reservedSlots []float64
 	for _, w := range s.inventory.workers {
-		reservedSlots = append(reservedSlots, float64(w.slots-w.pinLimit))
+		reservedSlots = append(reservedSlots, float64(w.slots-w.unreserved))
 	}
 	slices.Sort(reservedSlots)
-	assert.GreaterOrEqual(t, sumFloats(reservedSlots[:setup.workers-8]), s.inventory.pools[0].shareSum)
+	assert.GreaterOrEqual(t, sumFloats(reservedSlots[:setup.workers-8]), s.inventory.pools[0].maxShare)
 }
 
 // The loss moves a part of the reserve to workers whose slots are already pinned.
@@ -114,7 +114,7 @@ func TestReserveOutlivesTheLossOfAWorker(t *testing.T) {
 	}
 	s.actions = append(s.actions, action{2 * time.Second, func(c *cluster) {
 		workers := c.schedulers[0].inventory.workers
-		lost := slices.MinFunc(workers, func(a, b *worker) int { return int(a.pinLimit - b.pinLimit) })
+		lost := slices.MinFunc(workers, func(a, b *worker) int { return int(a.unreserved - b.unreserved) })
 		applyChange(c.schedulers[0], c.Now, catalog.Change{RemovedWorkers: []protocol.WorkerID{lost.id}})
 		require.Len(t, lost.pool.workers, s.workers-1)
 	}})
@@ -122,15 +122,13 @@ func TestReserveOutlivesTheLossOfAWorker(t *testing.T) {
 }
 
 func TestLongUnstatedRequestsDelayNoContractOnNonPreemptiveWorkers(t *testing.T) {
-	knownbug.ExpectFailure(t, "late requests", func(t *testing.T) {
-		s := newScenario(neverCancels, shortCommit)
-		s.addTenants(1, tenantSpec{floorRPS: 100, rate: 90, start: 5 * time.Second, size: drawInteractiveSize})
-		s.addTenants(1, tenantSpec{rate: 400, stop: time.Second, size: newFixedSize(time.Minute)})
-		s.addTenants(8, tenantSpec{
-			floorRPS: 100, rate: 90, start: 2 * time.Second, size: newFixedSize(time.Minute), omitsMaxTokens: true,
-		})
-		assert.Zero(t, s.run().tenantResults[0].late, "late requests")
+	s := newScenario(neverCancels, shortCommit)
+	s.addTenants(1, tenantSpec{floorRPS: 100, rate: 90, start: 5 * time.Second, size: drawInteractiveSize})
+	s.addTenants(1, tenantSpec{rate: 400, stop: time.Second, size: newFixedSize(time.Minute)})
+	s.addTenants(8, tenantSpec{
+		floorRPS: 100, rate: 90, start: 2 * time.Second, size: newFixedSize(time.Minute), omitsMaxTokens: true,
 	})
+	assert.Zero(t, s.run().tenantResults[0].late, "late requests")
 }
 
 func TestShorterDeadlineOfAnotherContractKeepsPreemption(t *testing.T) {
@@ -181,26 +179,10 @@ func TestRejectedJobOfSeveralSequencesRunsOnAnIdlePool(t *testing.T) {
 		job := newJob(assuredTenant, testEpoch)
 		job.Features.Size.Sequences = sequences
 		require.NotZero(t, s.Submit(testEpoch, job).Placement.Worker, "n=%d", sequences)
-		require.True(t, job.flow.pool.isSplit)
 		s.Unassign(testEpoch, job, false)
 		s.Enqueue(testEpoch, job)
 		assert.Len(t, drainJobs(s, testEpoch), 1, "n=%d", sequences)
 	}
-}
-
-func TestRejectedJobWaitsForAnUnreachableReserveOnlyUntilItsDeadline(t *testing.T) {
-	spec := newScenario(neverCancels, shortCommit)
-	spec.workers, spec.slots, spec.shards = 4, 16, 2
-	spec.tenants = []tenantSpec{{floorRPS: 60}, {shard: 1}}
-	s := New(Config{})
-	s.SetCatalog(testEpoch, spec.buildCatalog())
-	job := newJob(assuredTenant, testEpoch)
-	job.Features.Size.Sequences = uint32(s.inventory.pools[0].maxReservedSlots)
-	require.NotZero(t, s.Submit(testEpoch, job).Placement.Worker)
-	s.Unassign(testEpoch, job, false)
-	w := slices.MaxFunc(s.inventory.workers, func(a, b *worker) int { return int(a.pinLimit - b.pinLimit) })
-	assert.False(t, w.isEligibleFor(testEpoch, job))
-	assert.True(t, w.isEligibleFor(testEpoch.Add(2*testDeadline), job))
 }
 
 // The second contract's requests are wider than every reserve, and the other shard pins all other slots.
@@ -220,51 +202,4 @@ func TestRejectedJobsOfSeveralSequencesDelayNoOtherContract(t *testing.T) {
 		maxRejectionCount = max(maxRejectionCount, r.rejectionCount)
 	}
 	assert.LessOrEqual(t, int(maxRejectionCount), 20)
-}
-
-// submitUnreservedJob assigns a conforming job that is wider than every reserve of a split, idle pool.
-func submitUnreservedJob(t *testing.T) (*Scheduler, *Job) {
-	t.Helper()
-	spec := newScenario(neverCancels, shortCommit)
-	spec.workers, spec.slots, spec.shards = 4, 16, 2
-	spec.tenants = []tenantSpec{{floorRPS: 60}, {shard: 1}}
-	s := New(Config{})
-	s.SetCatalog(testEpoch, spec.buildCatalog())
-	job := newJob(assuredTenant, testEpoch)
-	job.Features.Size.Sequences = uint32(s.inventory.pools[0].maxReservedSlots) + 1
-	require.NotZero(t, s.Submit(testEpoch, job).Placement.Worker)
-	return s, job
-}
-
-func TestRejectedJobOfSeveralSequencesTriesEveryWorkerAndBacksOff(t *testing.T) {
-	s, job := submitUnreservedJob(t)
-	rejectionCounts := map[protocol.WorkerID]int{}
-	for now := testEpoch; now.Sub(testEpoch) < 5*time.Second; now = now.Add(time.Millisecond) {
-		if w := job.worker; w != nil {
-			rejectionCounts[w.id]++
-			s.Unassign(now, job, false)
-			s.Enqueue(now, job)
-			require.False(t, w.isTooSlowFor(job) || w.congested, "the rejection changed the health of worker %d", w.id)
-		}
-		s.Tick(now)
-		drainJobs(s, now)
-	}
-	assert.Len(t, rejectionCounts, 4)
-	assert.InDelta(t, 12, int(job.rejectionCount), 2)
-}
-
-func TestJobInBackoffCanBeWithdrawn(t *testing.T) {
-	s, job := submitUnreservedJob(t)
-	for range maxEarlyRejections + 1 {
-		s.Unassign(testEpoch, job, false)
-		s.Enqueue(testEpoch, job)
-		drainJobs(s, testEpoch)
-	}
-	require.Nil(t, job.worker)
-	s.Withdraw(testEpoch, job)
-	now := testEpoch.Add(2 * time.Second)
-	s.Tick(now)
-	assert.Empty(t, drainJobs(s, now))
-	s.Enqueue(now, job)
-	assert.Len(t, drainJobs(s, now), 1)
 }

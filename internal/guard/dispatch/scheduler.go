@@ -1,10 +1,9 @@
 // Package dispatch is the shard leader's scheduler: it queues tickets, places
 // them on workers, and decides which best-effort requests to refuse.
 //
-// Jobs run at three priorities: conforming jobs by deadline, then other in-floor
-// jobs ("borrowed"), then best-effort jobs by weighted max-min fairness. Slots
-// that the floors leave idle are lent, and taken back by preemption or, where
-// workers cannot cancel in time, by lending only what the floors do not need.
+// Rights follow from the contracts (budget.go): a contract's jobs within its concurrency are never preempted, and its
+// other jobs wait or borrow. Best-effort jobs get the rest by weighted max-min fairness. Idle slots are lent, and
+// taken back by preemption or, where workers cannot cancel in time, by lending only unreserved ones (reserve.go).
 //
 // The learner's proposals are checked one by one (placement.go) and scored as a
 // whole (monitor.go). The baseline policy keeps the latency floor without them,
@@ -86,21 +85,13 @@ func (s *Scheduler) SetCatalog(now protocol.Time, next *catalog.Catalog) {
 // prepareJob initializes the private fields of a job that has no worker.
 func (s *Scheduler) prepareJob(now protocol.Time, job *Job) *pool {
 	job.flow = s.inventory.getFlow(&job.Features)
-	job.subset = job.flow.pool.countGatewayJob(job.Gateway)
-	job.flow.pool.estimateJob(now, job)
-	switch {
-	case job.Class != protocol.Assured:
-		job.priority = protocol.PriorityBestEffort
-	case job.Conforming:
-		job.priority = protocol.PriorityConforming
-		if job.Arrival < job.flow.latestArrival {
-			job.flow.reorderedAt = now
-		}
-		job.flow.latestArrival = max(job.flow.latestArrival, job.Arrival)
-	default:
-		job.priority = protocol.PriorityBorrowed
-	}
-	return job.flow.pool
+	p := job.flow.pool
+	job.subset = p.countGatewayJob(job.Gateway)
+	job.rank = rankBestEffort
+	job.isTimely = job.Class == protocol.Assured && job.Conforming && !job.isLate(now) &&
+		(job.Features.Size.Sequences <= 1 || job.rejectionCount < maxEarlyRejections)
+	p.estimateJob(now, job)
+	return p
 }
 
 // Submit decides a new request: it is placed, queued or, if it is best-effort,
@@ -108,27 +99,14 @@ func (s *Scheduler) prepareJob(now protocol.Time, job *Job) *pool {
 // admission of a best-effort job; the caller checks the class and the floor.
 func (s *Scheduler) Submit(now protocol.Time, job *Job) SubmitResult {
 	p := s.prepareJob(now, job)
-	if p.hasUncountedRestoredJobs {
-		p.countLongRunningSlots(now)
-	}
 	s.monitor.scoreProposal(job)
 	s.selector.recordPreference(now, job)
-	// A job that arrives after its deadline would go first, and make others late too.
-	isLate := job.flow.deadline > 0 && getSecondsBetween(job.Arrival, now) > max(job.flow.deadline, minLateAge.Seconds())
-	result := SubmitResult{Admitted: true}
-	if job.priority == protocol.PriorityConforming {
-		isWithinShare := job.flow.isWithinShare(now, job)
-		result.OutsideShare = !isWithinShare && job.flow.isExcessItsOwn(now, job)
-		if isLate || !isWithinShare {
-			job.priority = protocol.PriorityBorrowed
-		}
-	}
-
+	result := SubmitResult{Admitted: true, OutsideShare: job.isTimely && job.flow.isOutsideShare(now, job)}
 	var w *worker
 	if p.canSkipQueue(job) {
 		w, result.Override = s.selector.findWorker(now, job)
 	} else {
-		_, result.Override = s.selector.checkProposedWorkers(job, 0)
+		result.Override = s.selector.getOverride(job)
 	}
 	// With few free slots, even a good proposal is often out of date.
 	hasIdleSlots := w != nil && p.totals.free > p.totals.slots/4
@@ -154,7 +132,7 @@ func (s *Scheduler) Submit(now protocol.Time, job *Job) SubmitResult {
 		job.flow.refusedAt, job.flow = now, nil
 	case w != nil:
 		result.Placement = s.assigned.assignJob(now, job, w)
-		if !job.mayPinSlots() && job.priority == protocol.PriorityBestEffort {
+		if job.rank == rankBestEffort && !job.mayPinSlots() {
 			job.flow.shortStartAt = now
 		}
 	default:
@@ -181,27 +159,20 @@ func (s *Scheduler) decideBestEffort(now protocol.Time, job *Job, w *worker, res
 	case !job.Proposal.Present || s.monitor.fallback || job.Proposal.Admit:
 	case w != nil || p.isQueueTooShort():
 		result.Override = protocol.OverrideIdleSlots
-	case p.isLight(job.flow):
+	case p.isBelowFairShare(job.flow):
 		result.Override = protocol.OverrideFairShare
 	default:
 		*result = SubmitResult{ShedFor: max(shedFor, minShedFor)}
 	}
 }
 
-// Restore records an open, assigned ticket found after an election. The worker may be unknown or lost.
-func (s *Scheduler) Restore(now protocol.Time, job *Job, id protocol.WorkerID, priority protocol.Priority) {
-	p := s.prepareJob(now, job)
-	job.priority, job.worker = min(priority, protocol.PriorityBestEffort), s.inventory.getWorker(id, job.Features.Model)
-	job.slotCount = job.getSlotCountOn(job.worker)
-	job.isPreemptible = job.worker.pinsOnlyUnary && !job.ignoresCancel()
-	job.hasPinLimit = job.isPinLimitedOn(job.worker)
-	p.countJob(now, job, 1)
-	job.assignedAtStart = uint32(job.worker.assigned)
-	p.restoredAt, p.latestRestoredArrival = now, max(p.latestRestoredArrival, job.Arrival)
-	if job.Class == protocol.Assured {
-		job.flow.trackJob(job, job.Arrival, job.getLongRunningSeconds())
-		p.hasUncountedRestoredJobs = true
-	}
+// Restore records an open, assigned ticket found after an election, and returns its budgets.
+// The worker may be unknown or lost.
+func (s *Scheduler) Restore(now protocol.Time, job *Job, id protocol.WorkerID, priority protocol.Priority) Placement {
+	s.prepareJob(now, job)
+	job.rank = ranksByPriority[min(priority, protocol.PriorityBestEffort)]
+	job.mayPreemptBorrowed = job.rank == rankProtected
+	return s.assigned.restoreJob(now, job, s.inventory.getWorker(id, job.Features.Model))
 }
 
 // Enqueue queues an admitted job that the scheduler does not hold: after an
@@ -211,10 +182,6 @@ func (s *Scheduler) Enqueue(now protocol.Time, job *Job) {
 		return
 	}
 	s.prepareJob(now, job).drained = false
-	if now < job.retryAt {
-		s.queue.deferJob(job)
-		return
-	}
 	s.queue.pushJob(job)
 }
 
@@ -316,18 +283,11 @@ func (s *Scheduler) NextExpired(now protocol.Time) (*Job, protocol.Code) {
 
 // Tick runs the timers. The caller calls it every few milliseconds while jobs are open.
 func (s *Scheduler) Tick(now protocol.Time) {
-	// The time before an election, in a stall or in a step of the clock says nothing of the jobs' use of slots.
 	elapsed := min(now.Sub(cmp.Or(s.tickedAt, now)), refreshInterval)
 	s.tickedAt = now
-	s.assigned.reclassifyJobs(now)
-	s.queue.resumeDeferredJobs(now)
+	s.assigned.markOverdueJobs(now)
 	for _, p := range s.inventory.pools {
 		p.drained = false
-		for _, f := range p.contracts {
-			if f.excessSlotSeconds > 0 || f.counts[protocol.PriorityConforming] > 0 {
-				f.accumulateExcess(elapsed.Seconds())
-			}
-		}
 	}
 	s.inventory.checkWorkers(now, int(elapsed/workerCheckInterval))
 	if now.Sub(s.refreshedAt) < refreshInterval {
@@ -339,12 +299,6 @@ func (s *Scheduler) Tick(now protocol.Time) {
 		for _, p := range s.inventory.pools {
 			p.refresh(now)
 		}
-	}
-	for _, p := range s.inventory.pools {
-		s.queue.reclassifyQueuedJobs(now, p)
-		p.countLongRunningSlots(now)
-		s.assigned.demoteLongRunningExcess(now, p)
-		s.assigned.promoteJobsWithinShare(now, p)
 	}
 	s.refreshedAt = now
 	s.monitor.evaluate(now)

@@ -256,15 +256,15 @@ func TestSameSeedGivesSameRun(t *testing.T) {
 // checkCounts recomputes the incrementally maintained state from the jobs and workers.
 func checkCounts(t *testing.T, s *Scheduler, jobs []*Job) {
 	p := s.inventory.getPool(testModel)
-	var counts, queuedCounts [priorityCount]int32
+	var counts, queuedCounts [rankCount]int32
 	assigned, backlogged := map[*worker]int32{}, map[*flow]bool{}
 	for _, job := range jobs {
 		if job.worker != nil {
-			counts[job.priority]++
+			counts[job.rank]++
 			assigned[job.worker]++
 		} else if job.queued {
-			queuedCounts[job.priority]++
-			backlogged[job.flow] = backlogged[job.flow] || job.priority == protocol.PriorityBestEffort
+			queuedCounts[job.Class]++
+			backlogged[job.flow] = backlogged[job.flow] || job.Class == protocol.BestEffort
 		}
 	}
 	var backlogWeight float64
@@ -284,7 +284,8 @@ func checkCounts(t *testing.T, s *Scheduler, jobs []*Job) {
 		}
 	}
 	require.Equal(t, []any{counts, queuedCounts, backlogWeight, slots, free},
-		[]any{p.counts, p.queuedCounts, p.backlogWeight, p.totals.slots, p.totals.free})
+		[]any{p.counts, [rankCount]int32{protocol.Assured: p.queuedAssured, protocol.BestEffort: p.queuedBestEffort},
+			p.backlogWeight, p.totals.slots, p.totals.free})
 	require.Len(t, s.queue.expiry, int(queuedCounts[0]+queuedCounts[1]+queuedCounts[2]))
 }
 
@@ -306,7 +307,11 @@ func TestRandomOperationsKeepCountsConsistent(t *testing.T) {
 				job.Features.Size.MaxTokens = random.Uint32() >> random.IntN(33)
 				job.Proposal = protocol.Proposal{Present: true, Admit: operation > 1, Workers: [3]protocol.WorkerID{id}}
 				if operation == 0 {
-					s.Restore(now, job, id, protocol.Priority(random.IntN(3)))
+					priority := protocol.PriorityBestEffort
+					if job.Class == protocol.Assured {
+						priority = protocol.Priority(random.IntN(2))
+					}
+					s.Restore(now, job, id, priority)
 				} else if submitted := s.Submit(now, job); !submitted.Admitted {
 					require.Equal(t, protocol.BestEffort, job.Class)
 					*job = Job{}
@@ -386,12 +391,8 @@ func TestHeapMatchesSorting(t *testing.T) {
 
 func TestJobThatArrivesAfterItsDeadlineYields(t *testing.T) {
 	s := newTestScheduler(1)
-	assert.Equal(
-		t,
-		protocol.PriorityBorrowed,
-		s.Submit(testEpoch, newJob(assuredTenant, testEpoch.Add(-2*time.Second))).Placement.Priority,
-	)
-	assert.Equal(t, protocol.PriorityConforming, s.Submit(testEpoch, newJob(assuredTenant, testEpoch)).Placement.Priority)
+	assert.Zero(t, s.Submit(testEpoch, newJob(assuredTenant, testEpoch.Add(-2*time.Second))).Placement.Deadline)
+	assert.Equal(t, testDeadline, s.Submit(testEpoch, newJob(assuredTenant, testEpoch)).Placement.Deadline)
 }
 
 func TestJobThatLostItsGatewayLeavesTheQueueEarly(t *testing.T) {
@@ -413,7 +414,7 @@ func TestLagOfAGatewaysClockDoesNotMakeAJobLate(t *testing.T) {
 	job := newJob(assuredTenant, testEpoch.Add(-70*time.Millisecond))
 	s.prepareJob(testEpoch, job)
 	job.flow.deadline = 0.04
-	assert.Equal(t, protocol.PriorityConforming, s.Submit(testEpoch, job).Placement.Priority)
+	assert.NotZero(t, s.Submit(testEpoch, job).Placement.Deadline)
 }
 
 func TestJobIsRejectedAsSlowAtMostOnce(t *testing.T) {

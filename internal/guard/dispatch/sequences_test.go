@@ -6,12 +6,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
-	"github.com/floorguard/floorguard/internal/testing/virtualcluster"
 )
 
 func TestRequestsOfManySequencesDelayNoContract(t *testing.T) {
@@ -75,7 +72,7 @@ func TestSequencesCountTowardTheSlotShare(t *testing.T) {
 	})
 }
 
-// checkSequencesAgainstTheSlotShare submits 4 jobs of 4 sequences to s, whose contract has a share of 8 slots.
+// checkSequencesAgainstTheSlotShare submits 4 jobs of 4 sequences to s, whose contract has a concurrency of 14 slots.
 func checkSequencesAgainstTheSlotShare(t *testing.T, s *Scheduler) {
 	t.Helper()
 	for index := range 4 {
@@ -83,7 +80,7 @@ func checkSequencesAgainstTheSlotShare(t *testing.T, s *Scheduler) {
 		job.Features.Size = protocol.RequestSize{MaxTokens: 4 * 2 * untrainedLongTokens, Sequences: 4}
 		submitted := s.Submit(testEpoch, job)
 		assert.False(t, submitted.OutsideShare, "request %d: only a prediction makes it long", index)
-		assert.Equal(t, index >= 2, submitted.Placement.Priority == protocol.PriorityBorrowed, "request %d", index)
+		assert.Equal(t, index >= 3, submitted.Placement.Priority == protocol.PriorityBorrowed, "request %d", index)
 	}
 }
 
@@ -143,54 +140,8 @@ func TestJobsThatStartWithinOneDeadlineLeaveTheReservedSlots(t *testing.T) {
 	s := New(Config{})
 	s.SetCatalog(testEpoch, setup.buildCatalog())
 	assert.Equal(t, 24, len(submitJobsWithMaxTokens(s, testEpoch, 24, 0)))
-	w := s.inventory.pools[0].reservedWorker
+	w := s.inventory.pools[0].wideWorker
 	assert.GreaterOrEqual(t, int(w.slots-w.assigned), 14)
-}
-
-// submitJobsBesideReservedWorker submits 16 jobs without MaxTokens to 4 workers of 16 slots, and returns the reserved
-// worker, which declares capacityRPS. The others declare 200 requests/s, and a second contract is idle.
-func submitJobsBesideReservedWorker(t *testing.T, cancelDelay time.Duration, capacityRPS uint32) *worker {
-	t.Helper()
-	workers := make([]protocol.Registration, 4)
-	newScheduler := func(reservedID protocol.WorkerID) *Scheduler {
-		for index := range workers {
-			name := getWorkerName(index)
-			workers[index] = protocol.Registration{
-				Name: name, Address: name, Slots: 16, CapacityRPS: 200, CancelDelay: cancelDelay,
-			}
-			if protocol.WorkerID(index+1) == reservedID {
-				workers[index].CapacityRPS = capacityRPS
-			}
-		}
-		s := New(Config{})
-		s.SetCatalog(testEpoch, virtualcluster.BuildCatalog("sim", 1, workers, []virtualcluster.Tenant{
-			{Name: "active", FloorRPS: 400, Deadline: testDeadline}, {Name: "idle", FloorRPS: 250, Deadline: testDeadline},
-		}))
-		return s
-	}
-	reservedID := newScheduler(0).inventory.pools[0].reservedWorker.id
-	s := newScheduler(reservedID)
-	w := s.inventory.pools[0].reservedWorker
-	require.Equal(t, capacityRPS, w.capacityRPS)
-	require.Equal(t, 16, len(submitJobsWithMaxTokens(s, testEpoch, 16, 0)))
-	return w
-}
-
-func TestJobsWithoutMaxTokensAreNotDivertedToSlowerWorkers(t *testing.T) {
-	for _, cancelDelay := range []time.Duration{fastCancel, neverCancels} {
-		w := submitJobsBesideReservedWorker(t, cancelDelay, 400)
-		assert.GreaterOrEqual(t, int(w.assigned), 3, "cancelDelay %s", cancelDelay)
-	}
-	for _, capacityRPS := range []uint32{150, 200} {
-		assert.Zero(t, submitJobsBesideReservedWorker(t, fastCancel, capacityRPS).assigned, "capacityRPS %d", capacityRPS)
-	}
-}
-
-func TestJobsWithoutMaxTokensLeaveTheReservedSlotsOfAFasterWorker(t *testing.T) {
-	const message = "jobs hold the reserved slots"
-	knownbug.ExpectFailure(t, message, func(t *testing.T) {
-		assert.Zero(t, submitJobsBesideReservedWorker(t, fastCancel, 400).assigned, message)
-	})
 }
 
 // runSequencesAfterAFloorIncrease raises the first contract's floor after the long jobs have started on every worker.
@@ -210,7 +161,5 @@ func runSequencesAfterAFloorIncrease(shardCount int) *cluster {
 }
 
 func TestSequencesStartAfterAFloorIncrease(t *testing.T) {
-	knownbug.ExpectFailure(t, "late requests", func(t *testing.T) {
-		assert.Zero(t, runSequencesAfterAFloorIncrease(1).tenantResults[0].late, "late requests")
-	})
+	assert.Zero(t, runSequencesAfterAFloorIncrease(1).tenantResults[0].late, "late requests")
 }

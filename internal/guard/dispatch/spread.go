@@ -32,8 +32,8 @@ const (
 // needsSpreading reports whether a slowdown would make this job of a small contract late.
 // A stream needs only its first token in time.
 func (j *Job) needsSpreading() bool {
-	return j.priority == protocol.PriorityConforming && j.flow.share <= maxSpreadShare && !j.Features.Stream &&
-		spreadSlowdown*j.expected > j.flow.deadline
+	return j.isTimely && j.flow.share <= maxSpreadShare && !j.Features.Stream &&
+		spreadSlowdown*j.expected > j.flow.deadline && j.expected < j.flow.deadline
 }
 
 // getSpreadScore rates the risk that job, together with others of its contract, is late on w. Lower is better.

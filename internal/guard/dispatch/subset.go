@@ -100,14 +100,6 @@ func (s *subset) getDistance(w *worker) int {
 	return max(nearest+1-s.length, 0)
 }
 
-// chooseWorker returns a worker of tier, which is not empty, for a job that no proposed worker can take.
-func (s *workerSelector) chooseWorker(now protocol.Time, job *Job, tier setMask) *worker {
-	if w := job.flow.pool.findPackingWorker(now, job, tier); w != nil && s.getPreferenceWeight(job, tier) == 0 {
-		return w
-	}
-	return s.sampleWorker(job, tier)
-}
-
 // sharesAddress reports whether w has the address of either end of a range, to which the gateway is connected anyway.
 func (s *subset) sharesAddress(w *worker) bool {
 	workerCount := len(w.pool.workers)
@@ -139,12 +131,11 @@ func wrapPosition(position, workerCount int) int {
 // the mean load at most, and it probably has a free slot, given that jobs in transit hold none.
 func (p *pool) findPackingWorker(now protocol.Time, job *Job, tier setMask) *worker {
 	s := job.subset
-	if s == nil || s.last == nil || now.Sub(s.lastAt) >= packingInterval || job.length == lengthLong ||
-		job.slotCount > 1 {
+	if s == nil || s.last == nil || now.Sub(s.lastAt) >= packingInterval || job.isLong || job.slotCount > 1 {
 		return nil
 	}
 	w := s.last
-	if w.sets&tier&(anyFree|anyYielding|anyQueueable) == 0 || w.longCount > 0 || w.hasOverdueJob() || w.isTooSlowFor(job) {
+	if w.sets&tier&(setFree|setYielding|setQueueable) == 0 || w.longCount > 0 || w.hasOverdueJob() || w.isTooSlowFor(job) {
 		return nil
 	}
 	assigned, slots := float64(w.assigned), float64(w.slots)
@@ -159,7 +150,7 @@ func (p *pool) findPackingWorker(now protocol.Time, job *Job, tier setMask) *wor
 // isConnectionAvoidable reports whether w, the choice from tier, is outside the job's subset, and a
 // fuller worker inside is better, because w is slow or the pool is saturated.
 func (p *pool) isConnectionAvoidable(job *Job, w *worker, tier setMask) bool {
-	return (tier == setSlow || tier&anyFree != 0 && p.isSaturated()) && job.subset.getDistance(w) > 0
+	return (tier == setSlow || tier&setFree != 0 && p.isSaturated()) && job.subset.getDistance(w) > 0
 }
 
 // findTrialWorker returns a worker of setTrial, which is not empty, or nil. A trial through a gateway
@@ -177,7 +168,7 @@ func (p *pool) findTrialWorker(s *subset) *worker {
 // sampleSubset returns a worker of the job's subset from the first normal tier that has any worker, or nil.
 func (s *workerSelector) sampleSubset(job *Job, candidates []setMask) *worker {
 	for _, tier := range candidates {
-		tier &= job.flow.pool.sets.nonEmpty & (anyYielding | anyQueueable)
+		tier &= job.flow.pool.sets.nonEmpty & (setYielding | setQueueable)
 		if tier != 0 {
 			if w := s.sampleWorker(job, tier); job.subset.getDistance(w) == 0 {
 				return w

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 // newUncancellableUnaryScenario has floors that start after long best-effort requests have taken what they can.
@@ -59,23 +58,28 @@ func TestNewLeaderLendsTheReserveToAShortUnaryJob(t *testing.T) {
 	}
 }
 
-// The reserve has all 4 slots, and the slot share is 2.4.
+// The reserve has all 4 slots, and the first concurrency is 3.
 func TestWideUnaryJobGetsItsSlotShareOfAnIdleWorker(t *testing.T) {
 	s := newScenario(10*time.Millisecond, shortCommit)
 	s.workers, s.slots, s.unaryTokenTime = 1, 4, 5*time.Millisecond
-	s.tenants = []tenantSpec{{floorRPS: 30}}
+	s.tenants = []tenantSpec{{floorRPS: 30}, {floorRPS: 15}}
 	scheduler := New(Config{})
 	scheduler.SetCatalog(testEpoch, s.buildCatalog())
-	for range 2 {
+	newWideJob := func() *Job {
 		job := newJob(assuredTenant, testEpoch)
-		job.Conforming, job.Features.Size = false, protocol.RequestSize{MaxTokens: 400, Sequences: 40}
-		require.Zero(t, scheduler.Submit(testEpoch, job).Placement.Worker)
+		job.Conforming, job.Features.Size = false, protocol.RequestSize{MaxTokens: 4000, Sequences: 40}
+		return job
 	}
-	job, placement := scheduler.Next(testEpoch)
-	require.NotNil(t, job)
-	assert.EqualValues(t, 3, placement.ToAssignment(1, 1, time.Second).MaxSlots)
-	job, _ = scheduler.Next(testEpoch)
-	assert.Nil(t, job, "the first job holds the whole slot share")
+	assert.EqualValues(t, 3, scheduler.Submit(testEpoch, newWideJob()).Placement.MaxSlots)
+	require.Zero(
+		t,
+		scheduler.Submit(testEpoch, newWideJob()).Placement.Worker,
+		"the first job holds the whole concurrency",
+	)
+
+	successor := New(Config{})
+	successor.SetCatalog(testEpoch, s.buildCatalog())
+	assert.EqualValues(t, 3, successor.Restore(testEpoch, newWideJob(), 1, protocol.PriorityConforming).MaxSlots)
 }
 
 // newWideUnaryScenario has a second contract whose 10 requests each have a sequence for every slot. With two shards,
@@ -105,7 +109,5 @@ func TestWideUnaryJobsCompleteAndDelayNoOtherContract(t *testing.T) {
 }
 
 func TestWideUnaryJobWithoutAnEstimateDelaysNoOtherContract(t *testing.T) {
-	knownbug.ExpectFailure(t, "late requests", func(t *testing.T) {
-		assert.Zero(t, newWideUnaryScenario(2).run().tenantResults[0].late, "late requests")
-	})
+	assert.Zero(t, newWideUnaryScenario(2).run().tenantResults[0].late, "late requests")
 }

@@ -6,27 +6,23 @@ import "math/bits"
 // take some kind of job, so that placement is a search for a set bit.
 type setMask uint16
 
-// Each of the first three sets has a twin, one bit higher, for non-preemptive workers.
 const (
 	// setFree workers have a free slot.
 	setFree setMask = 1 << iota
-	setFreeNonPreemptive
 	// setQueueable workers have no free slot, but room in the queue that hides the commit delay.
 	setQueueable
-	setQueueableNonPreemptive
-	// setYielding workers have a slot that a best-effort job releases in time.
+	// setPinnable workers are in one of those two, and can preempt any job or have room in this shard's part of
+	// their unreserved slots.
+	setPinnable
+	// setYielding workers have a slot that is free, or that a best-effort job releases in time.
 	setYielding
-	setYieldingNonPreemptive
-	// setClaimable workers have a slot that a best-effort or borrowed job releases in time.
+	// setOverdue and setClaimable extend that to the jobs of rankOverdue, and then to those of rankBorrowed.
+	setOverdue
 	setClaimable
-	// setBacklog workers can queue a conforming job behind other conforming jobs.
+	// setBacklog workers can queue an assured job behind other assured jobs.
 	setBacklog
-	// setOtherShard workers have slots of another shard, which a conforming job can preempt or wait for.
+	// setOtherShard workers have slots of another shard, which an assured job can preempt or wait for.
 	setOtherShard
-	// setOtherShardIdle workers are non-preemptive, and have slots of another shard that seem idle.
-	setOtherShardIdle
-	// setLendable workers have room in their worker.lendable slots.
-	setLendable
 	// setSlow workers are slow and have room.
 	setSlow
 	// setUnavailable workers are unreachable or silent, and have a free slot.
@@ -35,8 +31,6 @@ const (
 	setTrial
 	setAssuredTrial
 	setCount = iota
-
-	nonPreemptiveSets = setFreeNonPreemptive | setQueueableNonPreemptive | setYieldingNonPreemptive
 )
 
 // workerSets is one bitmap for each set, indexed by worker.position.
@@ -70,18 +64,17 @@ func (s *workerSets) update(position int32, previous, current setMask) {
 	}
 }
 
-// findNext returns the first position at or cyclically after start that is in
-// mask, which must select one or two sets that are not all empty.
-func (s *workerSets) findNext(mask setMask, start int) int {
-	first, second := s.words[bits.TrailingZeros16(uint16(mask))], s.words[bits.Len16(uint16(mask))-1]
+// findNext returns the first position at or cyclically after start that is in set, which is not empty.
+func (s *workerSets) findNext(set setMask, start int) int {
+	words := s.words[bits.TrailingZeros16(uint16(set))]
 	index := start >> 6
-	word := (first[index] | second[index]) >> (start & 63) << (start & 63)
+	word := words[index] >> (start & 63) << (start & 63)
 	for word == 0 {
 		index++
-		if index == len(first) {
+		if index == len(words) {
 			index = 0
 		}
-		word = first[index] | second[index]
+		word = words[index]
 	}
 	return index<<6 + bits.TrailingZeros64(word)
 }

@@ -74,14 +74,11 @@ func (s *fallbackScheduler) placeJob(pool *fallbackPool, job *dispatch.Job) disp
 		if used := s.usedSlots[worker.ID]; used > 0 && used+getSequenceCount(job) > uint64(worker.Slots) {
 			continue
 		}
-		placement := dispatch.Placement{Worker: worker.ID, Priority: protocol.PriorityBorrowed, Preempt: true}
+		priority := protocol.PriorityConforming
 		if job.Class == protocol.BestEffort {
-			placement.Priority, placement.Preempt = protocol.PriorityBestEffort, false
-		} else if job.Conforming {
-			placement.Priority = protocol.PriorityConforming
+			priority = protocol.PriorityBestEffort
 		}
-		s.Restore(0, job, worker.ID, placement.Priority)
-		return placement
+		return s.Restore(0, job, worker.ID, priority)
 	}
 	return dispatch.Placement{}
 }
@@ -100,10 +97,18 @@ func (s *fallbackScheduler) Submit(now protocol.Time, job *dispatch.Job) dispatc
 	return result
 }
 
-func (s *fallbackScheduler) Restore(_ protocol.Time, job *dispatch.Job, id protocol.WorkerID, _ protocol.Priority) {
+func (s *fallbackScheduler) Restore(
+	_ protocol.Time,
+	job *dispatch.Job,
+	id protocol.WorkerID,
+	priority protocol.Priority,
+) dispatch.Placement {
 	if job.Class == protocol.Assured {
 		s.assigned[job] = id
 		s.usedSlots[id] += getSequenceCount(job)
+	}
+	return dispatch.Placement{
+		Worker: id, Priority: priority, Preempt: job.Class == protocol.Assured, MaxWait: maxFallbackQueueTime,
 	}
 }
 
@@ -175,8 +180,6 @@ func (*fallbackScheduler) SuspectWorker(protocol.Time, protocol.WorkerID, protoc
 func (*fallbackScheduler) PrefetchSubmit(*protocol.Features, *protocol.Proposal) {}
 func (*fallbackScheduler) CountUnscheduled(protocol.Features, protocol.Time)     {}
 func (*fallbackScheduler) Tick(protocol.Time)                                    {}
-func (*fallbackScheduler) TakeDemotedJobs() []*dispatch.Job                      { return nil }
-func (*fallbackScheduler) TakePromotedJobs() []*dispatch.Job                     { return nil }
 func (*fallbackScheduler) TakeFeed(protocol.Time) protocol.Feed                  { return protocol.Feed{} }
 func (*fallbackScheduler) GetDemand() []protocol.Demand                          { return nil }
 func (*fallbackScheduler) GetWorkerStates() []dispatch.WorkerState               { return nil }

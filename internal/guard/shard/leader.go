@@ -220,13 +220,7 @@ func (l *Leader) runStep(input *Input) {
 
 // endStep runs the timers, and collects what the scheduler has to log or to tell the learner.
 func (l *Leader) endStep() {
-	var demotedJobs, promotedJobs []*dispatch.Job
-	l.scheduler.call(func(scheduler Scheduler, now protocol.Time) {
-		scheduler.Tick(now)
-		demotedJobs, promotedJobs = scheduler.TakeDemotedJobs(), scheduler.TakePromotedJobs()
-	})
-	l.reviewer.markDemotedTickets(demotedJobs, true)
-	l.reviewer.markDemotedTickets(promotedJobs, false)
+	l.scheduler.call(Scheduler.Tick)
 	l.assigner.assignQueuedTickets()
 	l.assigner.failExpiredTickets()
 	var feed protocol.Feed

@@ -144,9 +144,9 @@ func (s countingScheduler) Restore(
 	job *dispatch.Job,
 	worker protocol.WorkerID,
 	priority protocol.Priority,
-) {
+) dispatch.Placement {
 	*s.restoreCount++
-	s.Scheduler.Restore(now, job, worker, priority)
+	return s.Scheduler.Restore(now, job, worker, priority)
 }
 
 func TestWatchIsAnsweredOnlyIfTheAssignmentDiffers(t *testing.T) {

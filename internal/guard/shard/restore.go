@@ -3,7 +3,6 @@ package shard
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -51,11 +50,7 @@ func (r *restorer) restoreAssignment(open *ticket) {
 	state := r.tickets.getState(open)
 	open.assignment = state.Assignment
 	open.hasImpliedHolder = true
-	var cancelDelay time.Duration
-	if worker := r.step.catalog.GetWorker(state.Worker); worker != nil {
-		cancelDelay = worker.CancelDelay
-	}
-	open.placement = dispatch.NewRestoredPlacement(state.Worker, state.Priority, cancelDelay)
+	open.placement = dispatch.Placement{Worker: state.Worker, Priority: state.Priority}
 }
 
 // restoreJobs gives a new scheduler a job for each open ticket. The sweep queues the unassigned ones again.
@@ -91,12 +86,16 @@ func (r *restorer) restoreJob(open *ticket) {
 	open.job.Features = newFeatures(account.Tenant, account.Model, state.Size, state.Stream, contract)
 }
 
-// restorePlacement tells the scheduler where an assigned ticket runs.
+// restorePlacement tells the scheduler where an assigned ticket runs. A gateway may still dispatch it, so it needs
+// its budgets, which follow from the contract and the logged priority.
 func (r *restorer) restorePlacement(open *ticket) {
-	job := open.job
-	worker := open.placement.Worker
-	priority := open.placement.Priority
-	r.scheduler.call(func(scheduler Scheduler, now protocol.Time) { scheduler.Restore(now, job, worker, priority) })
+	job, worker, priority := open.job, open.placement.Worker, open.placement.Priority
+	var placement dispatch.Placement
+	r.scheduler.call(func(scheduler Scheduler, now protocol.Time) {
+		placement = scheduler.Restore(now, job, worker, priority)
+	})
+	placement.Worker, placement.Priority = worker, priority
+	open.placement = placement
 }
 
 func (r *restorer) restoreLearnerMode() {

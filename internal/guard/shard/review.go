@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/base/prefetch"
-	"github.com/floorguard/floorguard/internal/guard/dispatch"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/trusted/ledger"
 )
@@ -29,12 +28,9 @@ const (
 
 // stopState tracks the Stops for one assignment.
 type stopState struct {
-	required  bool // a holder cannot reach the worker
-	isDemoted bool // the scheduler has demoted the running job
-	// isPromotionUnsent is set from the end of a demotion until the next Stop.
-	isPromotionUnsent bool
-	nextAt            time.Duration
-	unanswered        int
+	required   bool // a holder cannot reach the worker
+	nextAt     time.Duration
+	unanswered int
 	// nextProbeAt is nextAt for protocol.StopProbe, which delays no other Stop.
 	nextProbeAt time.Duration
 }
@@ -81,27 +77,6 @@ func (r *reviewer) sweepTickets(step time.Duration) {
 				r.workers.get(state.Worker).recordOpen(state.Assignment)
 			}
 			r.reviewTicket(r.tickets.get(int32(index)))
-		}
-	}
-}
-
-// markDemotedTickets makes the reviews send a Stop with IsDemoted for each of jobs, until its assignment ends.
-// If isDemoted is false, they send one Stop without it. Should that be lost, protocol.DemotionTimeout applies.
-func (r *reviewer) markDemotedTickets(jobs []*dispatch.Job, isDemoted bool) {
-	if len(jobs) == 0 {
-		return
-	}
-	isChanged := make(map[*dispatch.Job]bool, len(jobs))
-	for _, job := range jobs {
-		isChanged[job] = true
-	}
-	states := r.ledger.GetTickets()
-	for index := range states {
-		if states[index].ID == 0 {
-			continue
-		}
-		if open := r.tickets.get(int32(index)); open.assignment != 0 && isChanged[open.job] {
-			open.stop.isDemoted, open.stop.isPromotionUnsent = isDemoted, !isDemoted
 		}
 	}
 }
@@ -153,7 +128,7 @@ func (r *reviewer) reviewAssigned(open *ticket) {
 	case r.step.elapsed < open.stop.nextAt:
 	case open.stopReason == protocol.StopNone && isOrphan:
 		r.sendStop(open, protocol.StopOrphan)
-	case open.stopReason != protocol.StopNone || open.stop.required || open.stop.isDemoted || open.stop.isPromotionUnsent:
+	case open.stopReason != protocol.StopNone || open.stop.required:
 		r.sendStop(open, open.getStopReason(state.Shared))
 	case r.step.elapsed >= open.stop.nextProbeAt && r.areHoldersSilent(open):
 		r.sendStop(open, protocol.StopProbe)
@@ -197,7 +172,6 @@ func (r *reviewer) sendStop(open *ticket, reason protocol.StopReason) {
 	}
 	r.log.stops = append(r.log.stops, Stop{Retries: open.stop.unanswered, Stop: protocol.Stop{Shard: r.shard,
 		Worker: worker.ID, Incarnation: worker.Incarnation, Ticket: state.ID, Assignment: state.Assignment, Reason: reason,
-		IsDemoted:     open.stop.isDemoted,
 		IsConditional: state.Shared && open.stopReason != protocol.StopNone && !state.IsCancelRequested}})
 	if reason == protocol.StopProbe {
 		open.stop.nextProbeAt = r.step.elapsed + stopInterval
@@ -205,5 +179,4 @@ func (r *reviewer) sendStop(open *ticket, reason protocol.StopReason) {
 		open.stop.nextAt = r.step.elapsed + stopInterval
 	}
 	open.stop.unanswered++
-	open.stop.isPromotionUnsent = false
 }

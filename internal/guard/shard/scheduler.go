@@ -18,7 +18,7 @@ type Scheduler interface {
 	SetCatalog(now protocol.Time, next *catalog.Catalog)
 	PrefetchSubmit(features *protocol.Features, proposal *protocol.Proposal)
 	Submit(now protocol.Time, job *dispatch.Job) dispatch.SubmitResult
-	Restore(now protocol.Time, job *dispatch.Job, worker protocol.WorkerID, priority protocol.Priority)
+	Restore(now protocol.Time, job *dispatch.Job, worker protocol.WorkerID, priority protocol.Priority) dispatch.Placement
 	Enqueue(now protocol.Time, job *dispatch.Job)
 	Withdraw(now protocol.Time, job *dispatch.Job)
 	Unassign(now protocol.Time, job *dispatch.Job, suspectWorker bool)
@@ -28,8 +28,6 @@ type Scheduler interface {
 	Next(now protocol.Time) (*dispatch.Job, dispatch.Placement)
 	NextExpired(now protocol.Time) (*dispatch.Job, protocol.Code)
 	Tick(now protocol.Time)
-	TakeDemotedJobs() []*dispatch.Job
-	TakePromotedJobs() []*dispatch.Job
 	CountUnscheduled(features protocol.Features, arrival protocol.Time)
 	SetFallback(fallback bool)
 	GetLearnerMode() (fallback bool, reason string)

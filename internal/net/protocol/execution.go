@@ -11,9 +11,9 @@ type Priority uint8
 
 // The priorities.
 const (
-	// PriorityConforming is an assured request within its token bucket and slot share.
+	// PriorityConforming is an assured request within its contract's concurrency. Nothing preempts it.
 	PriorityConforming Priority = iota
-	// PriorityBorrowed is any other assured request.
+	// PriorityBorrowed is an assured request beyond that concurrency.
 	PriorityBorrowed
 	// PriorityBestEffort is a best-effort request.
 	PriorityBestEffort
@@ -30,34 +30,34 @@ type Assignment struct {
 	// Watermark is at most the shard's lowest open assignment on this worker.
 	Watermark AssignmentID
 	Priority  Priority
-	// Preempt lets the job, once it has waited PreemptAfter in the worker's queue,
-	// cancel a running job of a lower priority (lowest priority first, then the
-	// most recently started), unless a slot is already being freed for it.
-	Preempt      bool
-	PreemptAfter time.Duration
-	// MaxWait, unless 0, makes the worker reject the job when it has waited that
-	// long in the queue, so that the leader can place it elsewhere.
-	MaxWait time.Duration
-	// DemoteAfter, unless 0, makes a job of PriorityConforming preemptible by others of
-	// that priority, after every borrowed job, once it has been on the worker that long.
-	DemoteAfter time.Duration
+	// Preempt lets the job, once it has waited PreemptAfter in the worker's queue, cancel a best-effort job,
+	// unless a slot is already being freed for it. With PreemptsBorrowed, it may then cancel a borrowed one.
+	Preempt, PreemptsBorrowed bool
 	// RejectEarly makes the worker reject the job on arrival if the tokens of its running jobs are
 	// overdue, or if it expects no slot within MaxWait. A job of PriorityBestEffort never has it.
 	RejectEarly bool
 	// IsExclusive gives the job all the worker's slots, because its prompt would delay any other job.
 	IsExclusive bool
+	// IsLight marks the best-effort job of a tenant far below its fair share, which is preempted after the others.
+	IsLight bool
 	// MaxSlots, unless 0, limits the slots of a job of several sequences. It is for a worker with a UnaryTokenTime,
 	// which runs the other sequences afterwards.
 	MaxSlots uint32
-	// MaxPromptDelay, unless 0, is how long best-effort prompts may delay this conforming job in all.
-	// In a best-effort embeddings job, it bounds the summed time of one input of each such job that runs.
-	// It is for a worker with a PrefillTokenTime. In a best-effort unary job that may use the reserve of a worker
-	// with a UnaryTokenTime, it also bounds the conversion of its schemas.
-	MaxPromptDelay time.Duration
-	OutputLimit    OutputLimit
-	PinLimit       PinLimit
-	// MinRunTime is how long after its start a job of PriorityBorrowed cannot be preempted.
+	// UnreservedSlots is 0, except for a job that pins its slots: it is outside every contract's concurrency, and neither
+	// ends nor can be preempted in time. Such jobs of all shards hold at most that many slots of the worker.
+	UnreservedSlots uint32
+	PreemptAfter    time.Duration
+	// MaxWait, unless 0, makes the worker reject the job when it has waited that
+	// long in the queue, so that the leader can place it elsewhere.
+	MaxWait time.Duration
+	// Deadline is the contract's if the job conforms and can still meet it, and otherwise 0. Such a job goes first.
+	Deadline time.Duration
+	// MinRunTime is how long a job of PriorityBorrowed keeps its slots. Until then, only a job of PriorityConforming
+	// that would otherwise miss its Deadline can preempt it.
 	MinRunTime time.Duration
+	// MaxPromptDelay, unless 0, is for a best-effort job on a server that cannot cancel a prompt. It bounds the summed
+	// time of one input of each running embeddings job, and the conversion of a unary job's schemas.
+	MaxPromptDelay time.Duration
 	// Timeout is the time left until request_timeout; the worker then ends the job with CodeTimeout.
 	Timeout time.Duration
 }
@@ -67,65 +67,20 @@ func (a *Assignment) Code(c *codec.Coder) {
 	codec.Uint(c, &a.ID)
 	codec.Delta(c, &a.Watermark, a.ID)
 	codec.Uint(c, &a.Priority)
-	isProvisional := a.DemoteAfter != 0
-	hasMaxPromptDelay := a.MaxPromptDelay != 0
-	hasOutputLimit := a.OutputLimit.Tokens != 0
-	hasPinLimit := a.PinLimit.Slots != 0
-	hasMinRunTime := a.MinRunTime != 0
-	hasMaxSlots := a.MaxSlots != 0
-	codec.Flags(c, &a.Preempt, &isProvisional, &a.RejectEarly, &a.IsExclusive, &hasOutputLimit, &hasMaxPromptDelay,
-		&hasPinLimit, &hasMinRunTime, &hasMaxSlots)
-	if hasPinLimit {
-		codec.Uint(c, &a.PinLimit.Slots)
-		codec.Duration(c, &a.PinLimit.Duration)
-	} else if c.IsDecoding() {
-		a.PinLimit = PinLimit{}
-	}
-	if hasMinRunTime {
+	hasRareFields := a.MaxSlots|a.UnreservedSlots != 0 || a.MinRunTime|a.MaxPromptDelay != 0
+	codec.Flags(c, &a.Preempt, &a.PreemptsBorrowed, &a.RejectEarly, &a.IsExclusive, &a.IsLight, &hasRareFields)
+	if hasRareFields {
+		codec.Uint(c, &a.MaxSlots)
+		codec.Uint(c, &a.UnreservedSlots)
 		codec.Duration(c, &a.MinRunTime)
-	} else if c.IsDecoding() {
-		a.MinRunTime = 0
-	}
-	if hasMaxPromptDelay {
 		codec.Duration(c, &a.MaxPromptDelay)
 	} else if c.IsDecoding() {
-		a.MaxPromptDelay = 0
-	}
-	if hasOutputLimit {
-		codec.Uint(c, &a.OutputLimit.Tokens)
-		codec.Uint(c, &a.OutputLimit.Milliseconds)
-	} else if c.IsDecoding() {
-		a.OutputLimit = OutputLimit{}
-	}
-	if isProvisional {
-		codec.Duration(c, &a.DemoteAfter)
-	} else if c.IsDecoding() {
-		a.DemoteAfter = 0
-	}
-	if hasMaxSlots {
-		codec.Uint(c, &a.MaxSlots)
-	} else if c.IsDecoding() {
-		a.MaxSlots = 0
+		a.MaxSlots, a.UnreservedSlots, a.MinRunTime, a.MaxPromptDelay = 0, 0, 0, 0
 	}
 	codec.Duration(c, &a.PreemptAfter)
 	codec.Duration(c, &a.MaxWait)
+	codec.Duration(c, &a.Deadline)
 	codec.Duration(c, &a.Timeout)
-}
-
-// PinLimit is zero, except for a lent job whose slots neither return nor can be preempted in time for a conforming job.
-type PinLimit struct {
-	// Slots is the most that such jobs of all shards may hold on the worker. The job waits while it would exceed that.
-	Slots uint32
-	// Duration, unless 0, is the execution time after which the job is about to end, and no longer counts.
-	Duration time.Duration
-}
-
-// OutputLimit is what a contract's max_request_tokens leaves for the output of an in-floor job without MaxTokens,
-// or zero. A job that has produced more continues, but can be preempted like a best-effort job.
-type OutputLimit struct {
-	Tokens uint32
-	// Milliseconds, unless 0, is the least execution time after which a job with hidden tokens counts as over the limit.
-	Milliseconds uint32
 }
 
 // Endpoint is the tenant API path of a request.
@@ -324,15 +279,7 @@ type Stop struct {
 	// IsConditional leaves a started job running while an attached gateway has a client. The leader does not know
 	// the holders of a shared ticket whose gateways are cut off from it.
 	IsConditional bool
-	// IsDemoted makes a started job preemptible, as if its Assignment.DemoteAfter had passed. That lasts for
-	// DemotionTimeout, or until a Stop without it.
-	IsDemoted bool
 }
-
-// DemotionTimeout ends a demotion that no Stop renews.
-// Demotions are not in the log, so a new leader decides them again.
-// The timeout outlasts an election and that decision.
-const DemotionTimeout = 10 * time.Second
 
 // Code implements codec.Codable.
 func (s *Stop) Code(c *codec.Coder) {
@@ -342,7 +289,7 @@ func (s *Stop) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Ticket)
 	codec.Uint(c, &s.Assignment)
 	codec.Uint(c, &s.Reason)
-	codec.Flags(c, &s.IsConditional, &s.IsDemoted)
+	codec.Flags(c, &s.IsConditional)
 }
 
 // StopReply (worker to guard) answers a Stop on the connection that carried it.

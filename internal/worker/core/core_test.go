@@ -56,7 +56,9 @@ func withPriority(priority protocol.Priority) option {
 }
 
 func withPreemption(after time.Duration) option {
-	return func(d *protocol.Dispatch) { d.Assignment.Preempt, d.Assignment.PreemptAfter = true, after }
+	return func(d *protocol.Dispatch) {
+		d.Assignment.Preempt, d.Assignment.PreemptsBorrowed, d.Assignment.PreemptAfter = true, true, after
+	}
 }
 
 func withWatermark(watermark protocol.AssignmentID) option {
@@ -182,21 +184,6 @@ func TestPreemptionOrderAndSlotAccounting(t *testing.T) {
 	require.Equal(t, protocol.CodePreempted, f.Results[2].Outcome.Cause)
 	require.False(t, f.Results[2].Outcome.Billed)
 	require.Empty(t, f.Results[2].Body)
-}
-
-func TestConformingJobIsPreemptibleOnlyPastItsDemoteAfter(t *testing.T) {
-	f := newFixture(core.NewDefaultLimits(), 2, time.Second)
-	f.sendDispatch(
-		1,
-		withPriority(protocol.PriorityConforming),
-		func(d *protocol.Dispatch) { d.Assignment.DemoteAfter = time.Second },
-	)
-	f.sendDispatch(2, withPriority(protocol.PriorityConforming))
-	f.sendDispatch(3, withPreemption(0))
-	require.Empty(t, f.cancelled)
-	f.advanceTime(time.Second)
-	f.sendDispatch(4, withPreemption(0))
-	require.Equal(t, []uint64{1}, f.cancelled)
 }
 
 func TestWorkerThatCannotCancelDoesNotPreempt(t *testing.T) {

@@ -21,11 +21,13 @@ func (h *Host) PreemptPrompt(now protocol.Time, reading *Job) {
 	if worker.CancelDelay < 0 || reading.Assignment.Priority == protocol.PriorityConforming {
 		return
 	}
-	for _, list := range []*jobList{
-		&worker.queued[protocol.PriorityConforming], &worker.running[protocol.PriorityConforming],
+	for _, list := range [...]*jobList{
+		&worker.queued[protocol.PriorityConforming], &worker.queued[protocol.PriorityBorrowed],
+		&worker.running[protocol.PriorityConforming], &worker.running[protocol.PriorityBorrowed],
 	} {
 		for job := list.first; job != nil; job = job.next {
-			isProtected := job.Assignment.Preempt && job.outcome.FirstToken == 0 &&
+			isProtected := job.Assignment.Deadline != 0 && job.outcome.FirstToken == 0 &&
+				reading.mayYieldTo(now, &job.Assignment, job.arrival) &&
 				job.Size.GetMinPromptTokens() < reading.Size.PromptTokens
 			if isProtected && now.Sub(max(job.arrival, reading.start)) >= job.Assignment.MaxWait/sharedWaitDivisor {
 				h.cancelJob(now, reading, protocol.CodePreempted)

@@ -91,8 +91,6 @@ type Job struct {
 	heldAt protocol.Time
 	// resumeDeadline, unless 0, is when the clients of closed sessions stop preventing a conditional Stop.
 	resumeDeadline protocol.Time
-	// demotedUntil is when the effect of the last Stop with IsDemoted ends, or 0.
-	demotedUntil protocol.Time
 }
 
 // dependsOnItsGateway reports whether no client is known to have a key with which to retry the job.
@@ -100,12 +98,6 @@ func (j *Job) dependsOnItsGateway() bool { return j.isKeyless && !j.hasKeyedDupl
 
 // acceptsClients reports whether the job has started, and a client can still get all its output or cancel it.
 func (j *Job) acceptsClients() bool { return j.phase == phaseRunning || j.phase == phaseStoring }
-
-// isDemoted reports whether a running conforming job may be preempted by another.
-func (j *Job) isDemoted(now protocol.Time) bool {
-	after := j.Assignment.DemoteAfter
-	return now < j.demotedUntil || after != 0 && j.arrival.Add(after) <= now
-}
 
 // RunsToItsEnd reports whether the job is a unary generation that its worker cannot cancel.
 func (j *Job) RunsToItsEnd() bool {

@@ -61,15 +61,7 @@ func (h *Host) acceptsJob(now protocol.Time, worker *Worker, dispatch *protocol.
 	if !worker.available || h.isClosed {
 		return false
 	}
-	if !dispatch.Assignment.RejectEarly {
-		return true
-	}
-	if worker.detectSlowdown(now) {
-		return false
-	}
-	expectsSlots := worker.expectsSlots(now, dispatch)
-	worker.updateReservation(now, dispatch, !expectsSlots)
-	return expectsSlots
+	return !dispatch.Assignment.RejectEarly || !worker.detectSlowdown(now) && worker.expectsSlots(now, dispatch)
 }
 
 func isRunnable(dispatch *protocol.Dispatch) bool {
@@ -200,10 +192,6 @@ func (h *Host) stopAssignment(
 			if h.reportAwaitedCompletion(now, job) {
 				break
 			}
-		}
-		job.demotedUntil = 0
-		if stop.IsDemoted {
-			job.demotedUntil = now.Add(protocol.DemotionTimeout)
 		}
 		h.stopStartedJob(now, job, job.resolveStopReason(now, stop))
 		job.addStopWaiter(session)

@@ -81,7 +81,7 @@ func (h *Host) Complete(now protocol.Time, job *Job, completion Completion) {
 	} else {
 		worker.cancelling.remove(job)
 	}
-	worker.usedSlots -= job.SlotCount
+	worker.countSlots(job, -1)
 	if job == worker.promptJob {
 		worker.promptJob = nil
 	}

@@ -7,67 +7,94 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
 	"github.com/floorguard/floorguard/internal/worker/core"
 )
 
-func TestJobIsPreemptedOnlyOverItsOutputLimit(t *testing.T) {
+func withDeadline(deadline time.Duration) option {
+	return func(d *protocol.Dispatch) { d.Assignment.Deadline = deadline }
+}
+
+func withUnreservedSlots(d *protocol.Dispatch) { d.Assignment.UnreservedSlots = 2 }
+
+func TestProtectedJobIsNeverPreempted(t *testing.T) {
+	f := newFixture(core.NewDefaultLimits(), 1, 0)
+	f.sendDispatch(1, withTenant(7))
+	f.advanceTime(10 * time.Second)
+	f.sendDispatch(2, withPreemption(0), withDeadline(time.Second))
+	f.advanceTime(time.Second)
+	assert.Empty(t, f.cancelled)
+}
+
+func TestBorrowedJobKeepsItsSlotForItsMinRunTime(t *testing.T) {
+	borrowed := withPriority(protocol.PriorityBorrowed)
 	for name, test := range map[string]struct {
-		tokenCounts map[uint64]uint32
-		age         time.Duration
-		tokenTime   time.Duration
-		isPreempted bool
+		waiting     []option
+		preemptedAt time.Duration
 	}{
-		"at the limit":         {map[uint64]uint32{1: 100}, 2 * time.Second, 0, false},
-		"over the limit":       {map[uint64]uint32{1: 101}, 0, 0, true},
-		"hidden tokens, early": {nil, 999 * time.Millisecond, 0, false},
-		"hidden tokens, after": {nil, time.Second, 0, true},
-		"slow server, early":   {nil, 4 * time.Second, 50 * time.Millisecond, false},
-		"slow server, margin":  {nil, 7 * time.Second, 50 * time.Millisecond, false},
-		"slow server, after":   {nil, 8 * time.Second, 50 * time.Millisecond, true},
+		"another borrowed job":        {[]option{borrowed, withDeadline(time.Second)}, time.Second},
+		"a job without a deadline":    {nil, time.Second},
+		"a protected job's deadline":  {[]option{withDeadline(time.Second)}, time.Second / 4},
+		"its own contract's deadline": {[]option{withDeadline(time.Second), withTenant(7)}, time.Second},
 	} {
-		for _, priority := range []protocol.Priority{protocol.PriorityConforming, protocol.PriorityBorrowed} {
-			f := newFixture(core.NewDefaultLimits(), 1, 0)
-			f.tokenCounts = test.tokenCounts
-			f.worker.MeasuredTokenTime = test.tokenTime
-			f.sendDispatch(1, func(d *protocol.Dispatch) {
-				d.Assignment.OutputLimit = protocol.OutputLimit{Tokens: 100, Milliseconds: 1000}
-			})
-			f.advanceTime(test.age)
-			assert.Empty(t, f.cancelled, "%s: no job needs the slot", name)
-			f.sendDispatch(2, withPriority(priority), withPreemption(0))
-			assert.Equal(t, test.isPreempted, len(f.cancelled) == 1, name)
-		}
+		f := newFixture(core.NewDefaultLimits(), 1, 0)
+		f.sendDispatch(1, borrowed, withTenant(7), func(d *protocol.Dispatch) { d.Assignment.MinRunTime = time.Second })
+		f.sendDispatch(2, append(test.waiting, withPreemption(0))...)
+		f.advanceTime(test.preemptedAt - time.Millisecond)
+		assert.Empty(t, f.cancelled, name)
+		f.advanceTime(time.Millisecond)
+		assert.Equal(t, []uint64{1}, f.cancelled, name)
 	}
 }
 
-// isPreemptedDuringLongPrompts fills 4 slots with unary jobs of 1,000 prompt tokens from a new leader,
-// and sends a conforming job after age.
-func isPreemptedDuringLongPrompts(prefillTokenTime, age time.Duration) bool {
-	f := newFixture(core.NewDefaultLimits(), 4, 0)
-	f.worker.MeasuredTokenTime, f.worker.PrefillTokenTime = 10*time.Millisecond, prefillTokenTime
-	for ticket := range uint64(4) {
-		f.sendDispatch(ticket+1, func(d *protocol.Dispatch) {
-			d.Size.PromptTokens = 1000
-			d.Assignment.OutputLimit = protocol.OutputLimit{Tokens: 100, Milliseconds: 1000}
-		})
+func TestPreemptionTakesTheJobThatLosesLeast(t *testing.T) {
+	f := newFixture(core.NewDefaultLimits(), 7, time.Second)
+	for index, change := range []option{
+		func(*protocol.Dispatch) {},
+		func(d *protocol.Dispatch) { d.Size.Sequences = 4 },
+		func(d *protocol.Dispatch) { d.Assignment.IsLight = true },
+		withPriority(protocol.PriorityBorrowed),
+	} {
+		f.sendDispatch(uint64(index+1), withPriority(protocol.PriorityBestEffort), change)
+		f.advanceTime(time.Second)
 	}
-	f.advanceTime(age)
-	f.sendDispatch(5, withPreemption(0))
-	return len(f.cancelled) > 0
+	for id := range uint64(7) {
+		f.sendDispatch(10+id, withPreemption(0))
+	}
+	assert.Equal(t, []uint64{1, 2, 3, 4}, f.cancelled, "4 and 12 slot-seconds, then the light and the borrowed job")
 }
 
-func TestOutputLimitAllowsForThePromptsOfAllSlots(t *testing.T) {
-	assert.False(t, isPreemptedDuringLongPrompts(time.Millisecond, 5*time.Second), "4 s of prompts and 1 s of output")
-	assert.True(t, isPreemptedDuringLongPrompts(time.Millisecond, 8*time.Second))
+func TestJobThatCannotGetAllItsSlotsPreemptsNothing(t *testing.T) {
+	f := newFixture(core.NewDefaultLimits(), 2, 0)
+	f.sendDispatch(1)
+	f.sendDispatch(2, withPriority(protocol.PriorityBestEffort))
+	f.sendDispatch(3, withPreemption(0), func(d *protocol.Dispatch) { d.Size.Sequences = 2 })
+	assert.Empty(t, f.cancelled)
+	f.completeJob(1)
+	assert.Equal(t, []uint64{2}, f.cancelled)
 }
 
-// The server needs 4 s for the prompts, as above, but the worker has no measurement of that.
-func TestOutputLimitAllowsForAnUnmeasuredPrompt(t *testing.T) {
-	const reason = "a job within max_request_tokens is preempted"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		assert.False(t, isPreemptedDuringLongPrompts(0, 3*time.Second), reason)
-	})
+func TestJobWithADeadlineOvertakesOneThatWaitsForManySlots(t *testing.T) {
+	f := newFixture(core.NewDefaultLimits(), 2, -1)
+	f.sendDispatch(1)
+	f.sendDispatch(2, func(d *protocol.Dispatch) { d.Size.Sequences = 2 })
+	f.sendDispatch(3, withPriority(protocol.PriorityBestEffort))
+	f.sendDispatch(4, withPriority(protocol.PriorityBorrowed), withDeadline(time.Second))
+	assert.Equal(t, []uint64{1, 4}, f.started)
+}
+
+func TestJobsOfAllShardsPinOnlyTheUnreservedSlots(t *testing.T) {
+	f := newFixture(core.NewDefaultLimits(), 5, -1)
+	bestEffort := withPriority(protocol.PriorityBestEffort)
+	f.sendDispatch(1, bestEffort, withUnreservedSlots, func(d *protocol.Dispatch) { d.Shard++ })
+	f.sendDispatch(2, withPriority(protocol.PriorityBorrowed), withUnreservedSlots,
+		func(d *protocol.Dispatch) { d.Size.Sequences = 2 })
+	f.sendDispatch(3, bestEffort, withUnreservedSlots)
+	f.sendDispatch(4, bestEffort)
+	assert.Equal(t, []uint64{1, 4}, f.started, "job 3 must not take the slot that job 2 waits for")
+	f.completeJob(1)
+	assert.Equal(t, []uint64{1, 4, 2}, f.started)
+	f.completeJob(2)
+	assert.Equal(t, []uint64{1, 4, 2, 3}, f.started)
 }
 
 func TestExclusiveJobTakesEverySlot(t *testing.T) {

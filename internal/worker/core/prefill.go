@@ -9,10 +9,7 @@ import (
 
 // On a worker with a PrefillTokenTime, a prompt delays every slot and cannot be preempted. The guard bounds the length
 // of a best-effort prompt. The worker bounds their sum: it reads one at a time, and none that would delay a running
-// conforming job by more than its MaxPromptDelay.
-
-// deadlineFactor times a job's MaxPromptDelay is its deadline, after which no delay matters.
-const deadlineFactor = 4
+// assured job by more than its Deadline over delayDivisor.
 
 // HandleFirstToken lets the next prompt start, after a running job's first token.
 func (h *Host) HandleFirstToken(now protocol.Time, job *Job) {
@@ -50,10 +47,10 @@ func (w *Worker) mayReadPrompt(now protocol.Time, job *Job) bool {
 	if promptTime == 0 {
 		return true
 	}
-	for other := w.running[protocol.PriorityConforming].first; other != nil; other = other.next {
-		limit := other.Assignment.MaxPromptDelay
-		hasOpenDeadline := now.Sub(other.arrival) < deadlineFactor*limit && (!other.Stream || !other.hasToken)
-		if hasOpenDeadline && other.promptDelay+promptTime > limit {
+	for other := range w.iterateRunningAssuredJobs {
+		deadline := other.Assignment.Deadline
+		hasOpenDeadline := now.Sub(other.arrival) < deadline && (!other.Stream || !other.hasToken)
+		if hasOpenDeadline && other.promptDelay+promptTime > deadline/delayDivisor {
 			return false
 		}
 	}
@@ -80,7 +77,7 @@ func (w *Worker) recordPromptDelays(now protocol.Time, job *Job) {
 		return
 	}
 	w.promptJob = job
-	for other := w.running[protocol.PriorityConforming].first; other != nil; other = other.next {
+	for other := range w.iterateRunningAssuredJobs {
 		other.promptDelay += promptTime
 	}
 }
@@ -89,5 +86,16 @@ func (w *Worker) recordPromptDelays(now protocol.Time, job *Job) {
 func (h *Host) scheduleAfterPrompt(now protocol.Time, job *Job) {
 	if remaining := job.Worker.getRemainingPromptTime(now); remaining > 0 {
 		h.timers.Schedule(&job.timer, min(job.deadline, now.Add(max(remaining, time.Millisecond))))
+	}
+}
+
+// iterateRunningAssuredJobs is an iter.Seq.
+func (w *Worker) iterateRunningAssuredJobs(yield func(*Job) bool) {
+	for priority := range protocol.PriorityBestEffort {
+		for job := w.running[priority].first; job != nil; job = job.next {
+			if !yield(job) {
+				return
+			}
+		}
 	}
 }

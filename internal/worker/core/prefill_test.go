@@ -17,7 +17,7 @@ func TestUncancellablePromptsDelayAConformingJobOnlyUpToItsLimit(t *testing.T) {
 		f.sendDispatch(id, withPriority(protocol.PriorityBestEffort), func(d *protocol.Dispatch) { d.Size.PromptTokens = 80 })
 	}
 	sendPrompt(1)
-	f.sendDispatch(2, func(d *protocol.Dispatch) { d.Assignment.MaxPromptDelay = 250 * time.Millisecond })
+	f.sendDispatch(2, withDeadline(time.Second))
 	for id := range uint64(3) {
 		sendPrompt(3 + id)
 	}
@@ -27,7 +27,7 @@ func TestUncancellablePromptsDelayAConformingJobOnlyUpToItsLimit(t *testing.T) {
 	f.advanceTime(80 * time.Millisecond)
 	assert.Equal(t, []uint64{1, 2, 3, 4}, f.started, "a hidden first token is due")
 	f.advanceTime(80 * time.Millisecond)
-	assert.Len(t, f.started, 4, "a fourth prompt would exceed MaxPromptDelay")
+	assert.Len(t, f.started, 4, "a fourth prompt would exceed a quarter of the deadline")
 	f.completeJob(2)
 	assert.Len(t, f.started, 5)
 }
@@ -38,7 +38,7 @@ func TestEarlierReasoningDoesNotPreventPromptPreemption(t *testing.T) {
 		f.sendDispatch(1, withPriority(protocol.PriorityBestEffort), func(d *protocol.Dispatch) {
 			d.Size.PromptTokens = 2500
 		})
-		f.sendDispatch(2, withPreemption(0), func(d *protocol.Dispatch) {
+		f.sendDispatch(2, withPreemption(0), withDeadline(3*time.Second), func(d *protocol.Dispatch) {
 			d.Size.PromptTokens, d.Size.EarlierReasoningTokens = 7100, reasoningTokens
 			d.Assignment.MaxWait = time.Second
 		})
@@ -51,7 +51,7 @@ func TestEarlierReasoningDoesNotPreventPromptPreemption(t *testing.T) {
 func TestEmbeddingBatchDelaysAConformingJobOnlyByItsLongestInput(t *testing.T) {
 	f := newFixture(core.NewDefaultLimits(), 8, 0)
 	f.host.SetPrefillTokenTime(f.worker, time.Millisecond)
-	f.sendDispatch(1, func(d *protocol.Dispatch) { d.Assignment.MaxPromptDelay = 250 * time.Millisecond })
+	f.sendDispatch(1, withDeadline(time.Second))
 	f.sendDispatch(2, withPriority(protocol.PriorityBestEffort), func(d *protocol.Dispatch) {
 		d.Size.PromptTokens, d.MaxInputTokens = 8000, 80
 	})

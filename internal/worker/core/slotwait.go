@@ -47,38 +47,27 @@ func (d *jobDurations) predictRemaining(now protocol.Time, job *Job) time.Durati
 // expectsSlots reports whether a new assured job will probably get its slots well within its MaxWait.
 func (w *Worker) expectsSlots(now protocol.Time, dispatch *protocol.Dispatch) bool {
 	assignment := &dispatch.Assignment
-	missingCount := w.queued[protocol.PriorityConforming].slotCount + w.getSlotCount(dispatch) - w.getFreeSlots()
+	missingCount := w.getSlotCount(dispatch) - w.getFreeSlots()
+	for index := range getQueueIndex(assignment) + 1 {
+		missingCount += w.queued[index].slotCount
+	}
 	if missingCount <= 0 || assignment.MaxWait == 0 {
 		return true
 	}
 	limit := time.Duration(maxWaitFraction * float64(assignment.MaxWait))
-	countEndingJobs := func(list *jobList, isPreempted bool) {
-		for job := list.first; job != nil && missingCount > 0; job = job.next {
-			remaining := w.durations.predictRemaining(now, job)
-			if after := job.Assignment.DemoteAfter; after != 0 && assignment.Preempt {
-				remaining = min(remaining, job.arrival.Add(after).Sub(now)+w.CancelDelay)
-			}
-			if now < job.demotedUntil && assignment.Preempt || isPreempted && job.isPreemptible() {
-				remaining = 0
-			}
-			if remaining <= limit || assignment.Preempt && w.isOverOutputLimit(now, job) {
+	for job := w.cancelling.first; job != nil; job = job.next {
+		if w.CancelDelay >= 0 && w.CancelDelay <= limit && !job.IgnoresCancel && !job.Assignment.IsExclusive {
+			missingCount -= job.SlotCount
+		}
+	}
+	for priority := range w.running {
+		for job := w.running[priority].first; job != nil && missingCount > 0; job = job.next {
+			// An exclusive job may be in a prompt that cannot be cancelled.
+			if !job.Assignment.IsExclusive &&
+				(job.mayYieldTo(now.Add(limit), assignment, now) || w.durations.predictRemaining(now, job) <= limit) {
 				missingCount -= job.SlotCount
 			}
 		}
 	}
-	for _, list := range [...]*jobList{
-		&w.cancelling, &w.running[protocol.PriorityBestEffort], &w.running[protocol.PriorityBorrowed],
-	} {
-		// An exclusive job is alone in its list, and may be in a prompt that cannot be cancelled.
-		if list.first != nil && list.first.Assignment.IsExclusive {
-			return false
-		}
-		if assignment.Preempt && w.UnaryTokenTime == 0 {
-			missingCount -= list.slotCount
-		} else {
-			countEndingJobs(list, assignment.Preempt)
-		}
-	}
-	countEndingJobs(&w.running[protocol.PriorityConforming], false)
 	return missingCount <= 0
 }

@@ -122,38 +122,3 @@ func TestPauseOfTheWorkerIsNoSilenceOfItsGateway(t *testing.T) {
 	}
 	require.Empty(t, f.cancelled)
 }
-
-func TestStopWithIsDemotedOnlyMakesAJobPreemptible(t *testing.T) {
-	f := newFixture(core.NewDefaultLimits(), 2, time.Second)
-	f.sendDispatch(1, withPriority(protocol.PriorityConforming))
-	f.sendDispatch(2, withPriority(protocol.PriorityConforming))
-	f.advanceTime(time.Second)
-	f.host.HandleStop(f.now, f.Session,
-		&protocol.Stop{Incarnation: f.worker.Incarnation, Ticket: 1, Assignment: 1, IsDemoted: true})
-	require.Empty(t, f.cancelled)
-	f.sendDispatch(3, withPreemption(0))
-	require.Equal(t, []uint64{1}, f.cancelled)
-}
-
-func TestDemotionLastsOnlyWhileStopsRenewIt(t *testing.T) {
-	for name, test := range map[string]struct {
-		isSecondStopDemoted bool
-		delay               time.Duration
-		isPreempted         bool
-	}{
-		"renewed":   {true, protocol.DemotionTimeout * 3 / 4, true},
-		"expired":   {true, protocol.DemotionTimeout, false},
-		"withdrawn": {false, 0, false},
-	} {
-		f := newFixture(core.NewDefaultLimits(), 1, time.Second)
-		f.sendDispatch(1, withPriority(protocol.PriorityConforming))
-		stop := protocol.Stop{Incarnation: f.worker.Incarnation, Ticket: 1, Assignment: 1, IsDemoted: true}
-		f.host.HandleStop(f.now, f.Session, &stop)
-		f.advanceTime(protocol.DemotionTimeout / 2)
-		stop.IsDemoted = test.isSecondStopDemoted
-		f.host.HandleStop(f.now, f.Session, &stop)
-		f.advanceTime(test.delay)
-		f.sendDispatch(2, withPreemption(0))
-		require.Equal(t, test.isPreempted, len(f.cancelled) == 1, name)
-	}
-}

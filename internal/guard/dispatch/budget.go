@@ -1,0 +1,207 @@
+package dispatch
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
+)
+
+// This file has every rule about an assured job's right to a slot. They read the contracts and count slots; no
+// estimate of a job's length takes part. A job keeps the rank of its assignment, which the log records as its priority.
+//
+//  1. Within its contract's concurrency, it is protected.
+//  2. Beyond that, it may borrow the spare slots, which are in no contract's concurrency.
+//  3. A timely job may also borrow other contracts' idle slots, up to its contract's burst, until that contract has
+//     used the slot time of one burst beyond its concurrency. Unused concurrency repays that debt.
+//  4. Otherwise it waits.
+
+const (
+	// bestEffortDivisor keeps this part of the slots from rule 2, so that one contract cannot stop all other traffic.
+	bestEffortDivisor = 16
+	// minRunFraction of the deadline is a borrowed job's Placement.MinRunTime: the longest execution that P7 covers.
+	minRunFraction = 2.0 / 3
+	// shareTolerance is the factor by which a contract's mean job may exceed the nominal one within its slot share.
+	shareTolerance = 1.1
+)
+
+// terms are those of a flow's contract, or zero.
+type terms struct {
+	// share is in slots, and deadline in seconds.
+	share, deadline    float64
+	concurrency, burst int32
+}
+
+// budgets are what the contracts of all shards claim of a pool, in slots and seconds.
+type budgets struct {
+	// reserve is the sum of the concurrencies, and shardReserve this shard's part.
+	reserve, shardReserve int32
+	// minNormalSlots is the declared slots that the floors need, and that stay out of stateSlow.
+	minNormalSlots int32
+	// minDeadline is 0 without contracts.
+	minDeadline, maxDeadline float64
+	// maxShare is the largest slot share, and maxBurstSlots the largest sum of a share and a burst.
+	maxShare, maxBurstSlots float64
+}
+
+// getSpareSlots counts the reserve as assigned jobs, some of which are in transit.
+func (p *pool) getSpareSlots() int32 {
+	return max(int32(p.slotCount-p.slotCount/bestEffortDivisor)-int32(float64(p.reserve)*(1+min(p.overlap, 1))), 0)
+}
+
+// getUnusedConcurrency is negative after the concurrency has been lowered.
+func (f *flow) getUnusedConcurrency() int32 {
+	return f.concurrency - f.counts[rankProtected] - f.formerShardSlots
+}
+
+// grantBudget sets the rank of an assured job, and reports whether it may start.
+func (f *flow) grantBudget(now protocol.Time, job *Job) bool {
+	p, unused := f.pool, f.getUnusedConcurrency()
+	if job.slotCount <= unused {
+		job.rank, job.mayPreemptBorrowed = rankProtected, true
+		return true
+	}
+	job.rank = rankBorrowed
+	f.chargeDebt(now)
+	limit := p.getSpareSlots() + max(unused, 0)
+	job.mayPreemptBorrowed = false
+	if f.debt < f.getDebtLimit() {
+		// A job in transit holds no slot.
+		allowance := int32(float64(f.concurrency)*min(p.overlap, 1) + f.getStrandedSlots())
+		excess := f.countAssuredSlots() - f.concurrency - allowance
+		job.mayPreemptBorrowed = job.isTimely &&
+			(excess < 0 || excess < f.burst && int64(p.countAssuredSlots()) < p.slotCount)
+		limit += allowance
+	}
+	return job.mayPreemptBorrowed || p.counts[rankBorrowed]+p.counts[rankOverdue]+job.slotCount <= limit ||
+		f.countAssuredSlots() == 0 // It is wider than both together.
+}
+
+// getStrandedSlots returns the contract's part of the jobs on failed workers, for which it is not charged.
+func (f *flow) getStrandedSlots() float64 {
+	return float64(f.concurrency) * float64(f.pool.totals.unavailableAssured) / float64(max(f.pool.reserve, 1))
+}
+
+func (f *flow) getDebtLimit() float64 { return float64(max(f.burst, 1)) * minRunFraction * f.deadline }
+
+// chargeDebt adds the slot time since the previous call; it precedes each change of the contract's slots.
+// The debt can rise above its limit, so that a contract which always exceeds its concurrency stays above it.
+func (f *flow) chargeDebt(now protocol.Time) {
+	if excess := f.countAssuredSlots() + f.formerShardSlots - f.concurrency; excess > 0 || f.debt > 0 {
+		added := (float64(excess) - f.getStrandedSlots()) * getSecondsBetween(f.indebtedAt, now)
+		f.debt = min(max(f.debt+added, 0), 2*f.getDebtLimit())
+	}
+	f.indebtedAt = now
+}
+
+// refundDebt takes back the time for which an assured job that ends was assigned, but did not run.
+func (f *flow) refundDebt(now protocol.Time, job *Job, execution time.Duration) {
+	if f.debt > 0 {
+		idleSeconds := max(getSecondsBetween(cmp.Or(job.assignedAt, job.Arrival), now)-execution.Seconds(), 0)
+		f.debt = max(f.debt-float64(job.slotCount)*idleSeconds, 0)
+	}
+}
+
+// isOutsideShare reports whether the tenant's own use puts a job beyond its slot share. Conforming jobs of nominal
+// size always fit it. They seem not to only if an outage or a slow commit has delayed them or their outcomes.
+// The answer is logged, so it rests only on measured times. In doubt it is false, so that P7 covers the job.
+func (f *flow) isOutsideShare(now protocol.Time, job *Job) bool {
+	p := f.pool
+	if f.countAssuredSlots()-f.restoredSlots+f.formerShardSlots+job.slotCount <= f.concurrency ||
+		getSecondsBetween(job.Arrival, now) > f.deadline/3 {
+		return false
+	}
+	completesNothing := getSecondsBetween(f.progressAt, p.lastCompletion) > p.longSeconds
+	return completesNothing || f.usualSlotSeconds > shareTolerance*p.nominal
+}
+
+// updateContracts takes the largest terms of the current and the scheduled plans, so that slots are reserved before
+// a higher floor takes effect.
+func (v *inventory) updateContracts() {
+	for _, p := range v.pools {
+		for _, f := range p.contracts {
+			f.terms = terms{}
+		}
+		p.contracts, p.budgets = p.contracts[:0], budgets{}
+	}
+	for _, plan := range v.catalog.Plans[v.planIndex:] {
+		contractsByPool := map[*pool][]catalog.Contract{}
+		for _, contract := range plan.Contracts {
+			if v.catalog.GetTenant(contract.Tenant) != nil && contract.GetFloorRate() != 0 {
+				p := v.getPool(contract.Model)
+				contractsByPool[p] = append(contractsByPool[p], contract)
+			}
+		}
+		for _, p := range v.pools {
+			v.addContracts(p, contractsByPool[p])
+		}
+	}
+	for _, p := range v.pools {
+		p.updateLimits()
+		p.reserveSlots()
+	}
+}
+
+// addContracts adds one plan's contracts of p. During a move, both shards serve a contract.
+// A sealed owner keeps its terms for the tickets that are still open there.
+func (v *inventory) addContracts(p *pool, contracts []catalog.Contract) {
+	budget := catalog.NewSlotBudget(&catalog.Model{
+		ID: p.model, LiveSlots: uint64(p.slotCount), LiveCapacityRPS: p.capacityRPS, LiveCapacityTokens: p.capacityTokens,
+	}, contracts)
+	var shareSum, reserve, shardReserve float64
+	for index := range contracts {
+		contract := &contracts[index]
+		share, deadline := budget.GetShare(contract), max(contract.Deadline, time.Millisecond).Seconds()
+		shareSum, reserve = shareSum+share, reserve+budget.GetReserve(contract)
+		p.minDeadline, p.maxDeadline = min(cmp.Or(p.minDeadline, deadline), deadline), max(p.maxDeadline, deadline)
+		p.maxShare, p.maxBurstSlots = max(p.maxShare, share), max(p.maxBurstSlots, share+float64(contract.Burst))
+		tenant := v.catalog.GetTenant(contract.Tenant)
+		if !v.catalog.HasOwner(tenant, v.shard, catalog.OwnerSealed) {
+			continue
+		}
+		if v.catalog.HasOwner(tenant, v.shard, catalog.OwnerSealing) {
+			shardReserve += budget.GetReserve(contract)
+		}
+		f := v.getFlow(&protocol.Features{Tenant: contract.Tenant, Model: contract.Model})
+		if f.deadline == 0 {
+			p.contracts, f.deadline = append(p.contracts, f), deadline
+		}
+		f.terms = terms{
+			share:       max(f.share, share),
+			deadline:    min(f.deadline, deadline),
+			burst:       max(f.burst, int32(min(contract.Burst, math.MaxInt32/4))),
+			concurrency: max(f.concurrency, int32(budget.GetConcurrency(contract))),
+		}
+	}
+	roundUp := func(slots float64) int32 { return int32(math.Ceil(min(slots, math.MaxInt32/2) - minDivisorSeconds)) }
+	p.reserve, p.shardReserve = max(p.reserve, roundUp(reserve)), max(p.shardReserve, roundUp(shardReserve))
+	p.minNormalSlots = max(p.minNormalSlots, roundUp(shareSum+max(shareSum/4, stepDeviations*math.Sqrt(shareSum))))
+}
+
+// listHeldSlots returns the protected slots of the tenants that have moved to another shard.
+func (v *inventory) listHeldSlots(p *pool) (held []protocol.HeldSlots) {
+	for _, f := range p.contracts {
+		if slotCount := f.counts[rankProtected]; slotCount != 0 && v.catalog.GetTenant(f.tenant).Shard != v.shard {
+			held = append(held, protocol.HeldSlots{Tenant: f.tenant, Shard: v.shard, SlotCount: uint32(slotCount)})
+		}
+	}
+	slices.SortFunc(held, func(a, b protocol.HeldSlots) int { return cmp.Compare(a.Tenant, b.Tenant) })
+	return held
+}
+
+// updateFormerShardSlots follows catalog.HeldSlots, so that a move does not double a contract's concurrency.
+func (v *inventory) updateFormerShardSlots() {
+	for _, entry := range v.catalog.HeldSlots {
+		for _, f := range v.getPool(entry.Model).flows {
+			f.formerShardSlots = 0
+		}
+		for _, held := range entry.Tenants {
+			if tenant := v.catalog.GetTenant(held.Tenant); tenant != nil && tenant.Shard == v.shard && held.Shard != v.shard {
+				v.getFlow(&protocol.Features{Tenant: held.Tenant, Model: entry.Model}).formerShardSlots += int32(held.SlotCount)
+			}
+		}
+	}
+}

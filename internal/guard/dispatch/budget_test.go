@@ -1,0 +1,250 @@
+package dispatch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/guard/control"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
+)
+
+// submitJobsWithMaxTokens submits jobCount assured jobs, and returns those at PriorityConforming, oldest first.
+func submitJobsWithMaxTokens(s *Scheduler, now protocol.Time, jobCount int, maxTokens uint32) (jobs []*Job) {
+	for index := range jobCount {
+		job := newJob(assuredTenant, now+protocol.Time(index))
+		job.Features.Size.MaxTokens, job.Features.Deadline = maxTokens, testDeadline
+		if s.Submit(job.Arrival, job).Placement.Priority == protocol.PriorityConforming {
+			jobs = append(jobs, job)
+		}
+	}
+	return jobs
+}
+
+// The contract of newTestScheduler has a slot share of 8.
+const testConcurrency, testBurst = 14, 30
+
+func TestRightsDependOnNoEstimate(t *testing.T) {
+	for _, isTrained := range []bool{false, true} {
+		for _, maxTokens := range []uint32{0, 16, 2000} {
+			s := newTestScheduler(32)
+			if isTrained {
+				completeJobs(s)
+			}
+			for index := range testConcurrency + testBurst {
+				job := newJob(assuredTenant, testEpoch)
+				job.Features.Size.MaxTokens = maxTokens
+				placement := s.Submit(testEpoch, job).Placement
+				require.Equal(t, index < testConcurrency, placement.Priority == protocol.PriorityConforming, "job %d", index)
+				require.Equal(
+					t,
+					index >= testConcurrency,
+					placement.MinRunTime.Round(time.Millisecond) == testDeadline*2/3,
+					"job %d",
+					index,
+				)
+				require.True(t, placement.Deadline == testDeadline && placement.PreemptsBorrowed, "job %d", index)
+			}
+		}
+	}
+}
+
+func TestNewLeaderGivesTheSameBudgets(t *testing.T) {
+	s, successor := newTestScheduler(32), newTestScheduler(32)
+	for range 2 * testConcurrency {
+		expected := s.Submit(testEpoch, newJob(assuredTenant, testEpoch)).Placement
+		actual := successor.Restore(testEpoch, newJob(assuredTenant, testEpoch), expected.Worker, expected.Priority)
+		assert.Equal(t, []any{expected.Deadline, expected.MinRunTime, expected.Preempt},
+			[]any{actual.Deadline, actual.MinRunTime, actual.Preempt})
+	}
+	assert.Equal(t, s.inventory.pools[0].counts, successor.inventory.pools[0].counts)
+}
+
+// The first contract's requests need 50 times its slot share. Only those that its first burst borrowed are at risk.
+func TestContractOfLongRequestsWaitsInsteadOfBeingPreempted(t *testing.T) {
+	runForEachSetup(t, func(t *testing.T, s *scenario) {
+		s.addTenants(1, tenantSpec{floorRPS: 100, rate: 80, size: newFixedSize(5 * time.Second), isStream: true})
+		s.addTenants(1, tenantSpec{floorRPS: 1600, rate: 1500, start: 5 * time.Second, size: drawInteractiveSize})
+		s.addTenants(1, tenantSpec{rate: 2000, size: drawInteractiveSize})
+		c := s.run()
+		assert.Zero(t, c.tenantResults[0].preempted)
+		assert.Positive(t, c.tenantResults[0].usefulTime)
+		assert.GreaterOrEqual(t, c.tenantResults[1].getOnTimeShare(), 0.999)
+	})
+}
+
+func TestBurstsFarFromTheGuardsAreNotPreempted(t *testing.T) {
+	s := newScenario(fastCancel, 60*time.Millisecond)
+	s.addTenants(3, tenantSpec{floorRPS: 400, burstSize: 400, size: drawInteractiveSize})
+	s.addTenants(1, tenantSpec{floorRPS: 800, rate: 800, size: drawInteractiveSize})
+	s.addTenants(1, tenantSpec{rate: 4000, size: drawInteractiveSize})
+	for index, result := range s.run().tenantResults[:3] {
+		assert.Equal(t, result.offered, result.completed, "tenant %d: %+v", index, result)
+	}
+}
+
+func TestDelayedOutcomesLeaveNoDebt(t *testing.T) {
+	s := newTestScheduler(32)
+	var jobs []*Job
+	for range testConcurrency + testBurst {
+		jobs = append(jobs, newJob(assuredTenant, testEpoch))
+		s.Submit(testEpoch, jobs[len(jobs)-1])
+	}
+	for _, job := range jobs {
+		s.Finish(testEpoch.Add(time.Second), job, &protocol.Outcome{Execution: testServiceTime})
+	}
+	assert.Zero(t, jobs[0].flow.debt)
+}
+
+func TestJobsOnAFormerShardCountTowardTheConcurrency(t *testing.T) {
+	setup := newScenario(fastCancel, shortCommit)
+	setup.shards, setup.tenants = 2, []tenantSpec{{floorRPS: 100}}
+	source, target := New(Config{}), New(Config{Shard: 1})
+	source.SetCatalog(testEpoch, setup.buildCatalog())
+	sourceJobs := submitJobsWithMaxTokens(source, testEpoch, testConcurrency, 2000)
+
+	setup.tenants[0].shard = 1
+	current := setup.buildCatalog().Apply(&catalog.Change{Ownerships: []catalog.Ownership{{
+		Tenant: assuredTenant, Owners: []catalog.Owner{{State: catalog.OwnerSealed}, {Sequence: 1, Shard: 1}},
+	}}})
+	publishHeldSlots := func() {
+		source.SetCatalog(testEpoch, current)
+		demands := []*protocol.Demand{&source.GetDemand()[0], nil}
+		current = current.Apply(&catalog.Change{HeldSlots: control.MergeHeldSlots(current, testModel, demands)})
+		target.SetCatalog(testEpoch, current)
+	}
+	publishHeldSlots()
+	assert.Empty(t, submitJobsWithMaxTokens(target, testEpoch, 1, 2000))
+	for _, job := range sourceJobs {
+		source.Finish(testEpoch, job, &protocol.Outcome{Cause: protocol.CodeCancelled})
+	}
+	publishHeldSlots()
+	assert.Len(t, submitJobsWithMaxTokens(target, testEpoch, 2*testConcurrency, 2000), testConcurrency)
+}
+
+func TestOnlyTheTenantsOwnUseIsOutsideItsShare(t *testing.T) {
+	const jobCount = 100 // The share is 8 slots, for jobs of up to 80 ms.
+	for name, test := range map[string]struct {
+		execution, delay time.Duration
+		restoredCount    int
+		submitCount      int
+		isOutside        bool
+	}{
+		"outcomes are delayed":             {40 * time.Millisecond, 0, 0, jobCount, false},
+		"outcomes of an outage are open":   {200 * time.Millisecond, 0, jobCount, 4, false},
+		"requests waited for an election":  {200 * time.Millisecond, 250 * time.Millisecond, 0, jobCount, false},
+		"requests are too long for floors": {200 * time.Millisecond, 0, 0, jobCount, true},
+	} {
+		s := newTestScheduler(32)
+		first := newJob(assuredTenant, testEpoch)
+		s.Submit(testEpoch, first)
+		s.Finish(testEpoch, first, &protocol.Outcome{CompletionTokens: 16, Execution: test.execution})
+		for range testSlots { // The workers were paused.
+			stalled := newJob(assuredTenant, testEpoch)
+			s.Submit(testEpoch, stalled)
+			s.Finish(testEpoch, stalled, &protocol.Outcome{CompletionTokens: 16, Execution: test.execution + testDeadline})
+		}
+		for index := range test.restoredCount {
+			s.Restore(testEpoch, newJob(assuredTenant, testEpoch), protocol.WorkerID(1+index%32), protocol.PriorityConforming)
+		}
+		var last SubmitResult
+		for range test.submitCount {
+			last = s.Submit(testEpoch, newJob(assuredTenant, testEpoch.Add(-test.delay)))
+		}
+		assert.Equal(t, test.isOutside, last.OutsideShare, name)
+	}
+}
+
+func TestJobDoesNotWaitBesideFreeSlotsOfALaggingWorker(t *testing.T) {
+	s := newTestScheduler(1)
+	completeJobs(s)
+	s.Tick(testEpoch)
+	s.inventory.workers[0].isStalled = true
+	assert.NotZero(t, s.Submit(testEpoch, newJob(assuredTenant, testEpoch)).Placement.Worker)
+}
+
+// Until their deadline passes, the long jobs cannot be told from bursts of short ones, which P7 covers.
+func TestSimultaneousStartOfLongRequestsDelaysNoContract(t *testing.T) {
+	s := newScenario(fastCancel, shortCommit)
+	s.workers, s.measureFrom, s.runTime = 4, 0, 4*time.Second
+	s.addTenants(1, tenantSpec{floorRPS: 100, rate: 100, size: drawInteractiveSize})
+	s.addTenants(3, tenantSpec{floorRPS: 66, rate: 66, size: newFixedSize(1600 * time.Millisecond)})
+	assertLatencyFloor(t, s.run(), 1)
+}
+
+func TestPreemptionDelayLeavesTwoThirdsOfTheDeadline(t *testing.T) {
+	s := newTestScheduler(8)
+	completeJobs(s)
+	for _, age := range []time.Duration{0, 40 * time.Millisecond} {
+		placement := s.Submit(testEpoch, newJob(assuredTenant, testEpoch.Add(-age))).Placement
+		require.Positive(t, placement.PreemptAfter)
+		assert.LessOrEqual(t, age+placement.PreemptAfter+fastCancel, testDeadline/3)
+	}
+}
+
+func TestPreemptionDelayLeavesTimeForTheCommits(t *testing.T) {
+	const message = "PreemptAfter and the cancel delay exceed the slack"
+	s := newTestScheduler(8)
+	completeJobs(s)
+	s.inventory.pools[0].overhead = longCommit.Seconds()
+	job := newJob(assuredTenant, testEpoch)
+	delay := s.Submit(testEpoch, job).Placement.PreemptAfter + fastCancel
+	assert.LessOrEqual(t, delay.Seconds(), job.flow.pool.getSlack(testDeadline.Seconds()), message)
+}
+
+func TestNewLeaderLogsNoBurstAsOutsideTheShareForItsMaxTokens(t *testing.T) {
+	for _, isTrained := range []bool{false, true} {
+		for _, sequenceCount := range []uint32{1, 4} {
+			s := newTestScheduler(8)
+			if isTrained {
+				completeJobs(s)
+			}
+			for index := range 2 * testSlots {
+				job := newJob(assuredTenant, testEpoch)
+				job.Features.Size = protocol.RequestSize{MaxTokens: 2000 * sequenceCount, Sequences: sequenceCount}
+				assert.False(t, s.Submit(testEpoch, job).OutsideShare, "request %d of %d sequences", index, sequenceCount)
+			}
+		}
+	}
+}
+
+func TestRaisedFloorGetsItsSlotsFromJobsWithoutMaxTokens(t *testing.T) {
+	setup := newScenario(fastCancel, shortCommit)
+	setup.workers, setup.tenants = 8, []tenantSpec{{floorRPS: 100}, {floorRPS: 1}}
+	s := New(Config{})
+	s.SetCatalog(testEpoch, setup.buildCatalog())
+	submitJobsWithMaxTokens(s, testEpoch, 50, 0)
+	setup.tenants[1].floorRPS = 450
+	s.SetCatalog(testEpoch, setup.buildCatalog())
+	for index := range 36 { // the new slot share
+		job := newJob(assuredTenant, testEpoch)
+		job.Features.Tenant = assuredTenant + 1
+		placement := s.Submit(testEpoch, job).Placement
+		require.True(t, placement.PreemptsBorrowed, "job %d", index)
+		require.LessOrEqual(t, job.worker.counts[rankProtected], job.worker.slots, "job %d", index)
+	}
+}
+
+// Three contracts start bursts of 10 s requests at once, before the leader has an estimate.
+func TestLongJobsInUncontendedSlotsDelayNoOtherContract(t *testing.T) {
+	for _, workerCount := range []int{24, 32, 40, 64} {
+		for _, omitsMaxTokens := range []bool{false, true} {
+			s := newScenario(fastCancel, shortCommit)
+			s.workers, s.measureFrom, s.runTime = workerCount, 0, 3*time.Second
+			s.addTenants(1, tenantSpec{floorRPS: 400, rate: 300, start: 100 * time.Millisecond, burstSize: 50,
+				size: drawInteractiveSize})
+			s.addTenants(3, tenantSpec{floorRPS: 200, rate: 150, burstSize: 42, size: newFixedSize(10 * time.Second),
+				omitsMaxTokens: omitsMaxTokens})
+			assertLatencyFloor(t, s.run(), 1)
+		}
+	}
+}
+
+func buildCatalogWithFloor(floorRPS uint32) *catalog.Catalog {
+	s := newScenario(fastCancel, shortCommit)
+	s.tenants = []tenantSpec{{floorRPS: floorRPS}, {}}
+	return s.buildCatalog()
+}

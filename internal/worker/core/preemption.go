@@ -1,0 +1,109 @@
+package core
+
+import (
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+// delayDivisor gives the part of its Deadline for which other jobs may delay a job on the worker.
+const delayDivisor = 4
+
+// mayYieldTo is the rule of preemption: it reports whether the running job yields, at now, to a job that has waited
+// since arrival.
+func (j *Job) mayYieldTo(now protocol.Time, waiting *protocol.Assignment, arrival protocol.Time) bool {
+	switch {
+	case !waiting.Preempt || !j.isPreemptible() || j.Assignment.Priority == protocol.PriorityConforming:
+		return false
+	case j.Assignment.Priority == protocol.PriorityBestEffort:
+		return true
+	default:
+		return waiting.PreemptsBorrowed &&
+			now >= min(j.start.Add(j.Assignment.MinRunTime), arrival.Add(j.Worker.getMaxBorrowedWait(waiting)))
+	}
+}
+
+// getMaxBorrowedWait returns how long a job waits for the MinRunTime of others.
+func (w *Worker) getMaxBorrowedWait(waiting *protocol.Assignment) time.Duration {
+	if waiting.Priority != protocol.PriorityConforming || waiting.Deadline == 0 {
+		return waiting.Timeout
+	}
+	return waiting.Deadline/delayDivisor - w.CancelDelay
+}
+
+// preemptJobs cancels running jobs until enough slots are free or being freed for each queued job
+// that may preempt. Slots go to the queue in order, so a job also needs the slots of those before it.
+func (h *Host) preemptJobs(now protocol.Time, worker *Worker) {
+	requiredSlots := 0
+	for index := range queueCount - 1 {
+		for job := worker.queued[index].first; job != nil; job = job.next {
+			if worker.wouldPinReserve(job) {
+				continue
+			}
+			requiredSlots += job.SlotCount
+			if !job.Assignment.Preempt || now < job.arrival.Add(job.Assignment.PreemptAfter) {
+				continue
+			}
+			for missing := requiredSlots - worker.getFreeSlots() - worker.countStoppingSlots(); missing > 0; {
+				preempted, yieldingSlots := worker.findJobToPreempt(now, job)
+				if yieldingSlots < missing {
+					h.scheduleAfterMinRunTime(now, job)
+					return
+				}
+				missing -= preempted.SlotCount
+				h.cancelJob(now, preempted, protocol.CodePreempted)
+			}
+		}
+	}
+}
+
+// findJobToPreempt returns the job that loses least, or nil, and the slots of all jobs that yield to waiting.
+// Best-effort jobs go first, then those with IsLight, those past their MinRunTime, and the rest.
+// Within the first three classes, the loss is the slot time so far.
+func (w *Worker) findJobToPreempt(now protocol.Time, waiting *Job) (best *Job, yieldingSlots int) {
+	var bestClass int
+	var bestLoss time.Duration
+	for _, priority := range [...]protocol.Priority{protocol.PriorityBestEffort, protocol.PriorityBorrowed} {
+		for job := w.running[priority].last; job != nil; job = job.previous {
+			isOwnProtectedJob := job.Tenant == waiting.Tenant && now < job.start.Add(job.Assignment.MinRunTime)
+			if isOwnProtectedJob || !job.mayYieldTo(now, &waiting.Assignment, waiting.arrival) {
+				continue
+			}
+			yieldingSlots += job.SlotCount
+			class, runTime := 2*int(protocol.PriorityBestEffort-priority), now.Sub(job.start)
+			loss := runTime * time.Duration(job.SlotCount)
+			if job.Assignment.IsLight {
+				class++
+			} else if runTime < job.Assignment.MinRunTime {
+				class, loss = class+1, -runTime // The oldest one is the least likely to meet its own deadline.
+			}
+			if best == nil || class < bestClass || class == bestClass && loss < bestLoss {
+				best, bestClass, bestLoss = job, class, loss
+			}
+		}
+	}
+	return best, yieldingSlots
+}
+
+// scheduleAfterMinRunTime wakes a queued job when the next borrowed job yields to it.
+func (h *Host) scheduleAfterMinRunTime(now protocol.Time, job *Job) {
+	wakeup, waitEnd := job.deadline, job.arrival.Add(job.Worker.getMaxBorrowedWait(&job.Assignment))
+	for other := job.Worker.running[protocol.PriorityBorrowed].first; other != nil; other = other.next {
+		for _, end := range [...]protocol.Time{other.start.Add(other.Assignment.MinRunTime), waitEnd} {
+			if end > now {
+				wakeup = min(wakeup, end)
+			}
+		}
+	}
+	h.timers.Schedule(&job.timer, wakeup)
+}
+
+// countStoppingSlots returns the slots of the cancelled jobs that end within CancelDelay.
+func (w *Worker) countStoppingSlots() (slotCount int) {
+	for job := w.cancelling.first; job != nil; job = job.next {
+		if !job.IgnoresCancel {
+			slotCount += job.SlotCount
+		}
+	}
+	return slotCount
+}
