@@ -18,6 +18,7 @@ import (
 	"github.com/floorguard/floorguard/internal/cli/config"
 	"github.com/floorguard/floorguard/internal/guard/admin"
 	"github.com/floorguard/floorguard/internal/net/pki"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/tools/bench/injector"
 	"github.com/floorguard/floorguard/internal/tools/bench/scenario"
 	"github.com/floorguard/floorguard/internal/tools/checker/history"
@@ -258,12 +259,17 @@ func describeRun(s *scenario.Scenario, cluster *clusterfile.File, status *admin.
 	for _, shard := range status.Shards {
 		run.ShardVoters = append(run.ShardVoters, listVoters(shard.GroupStatus))
 	}
-	shards := make(map[string]int)
+	weights, _ := s.TokenWeights.Scale() // The scenario is validated.
+	run.TokenWeights = history.TokenWeights{
+		Input: int64(weights.Input), CachedInput: int64(weights.CachedInput), Output: int64(weights.Output),
+	}
+	contracts := make(map[string]admin.ContractStatus)
 	for _, contract := range status.Contracts {
-		shards[contract.Tenant] = contract.Shard
+		contracts[contract.Tenant] = contract
 	}
 	for _, tenant := range s.ListTenants() {
-		tenant.Shard = shards[tenant.Name]
+		tenant.Shard = contracts[tenant.Name].Shard
+		tenant.MaxConcurrency = cmp.Or(tenant.MaxConcurrency, int(contracts[tenant.Name].MaxConcurrency))
 		tenant.SendsKeyless = tenant.Group.Shares.Keyless > 0
 		if s.MovesTenant(tenant.Name) {
 			tenant.Shard = len(run.ShardVoters) // It depends on several shards, so the checker counts any shard's outage.
@@ -296,6 +302,7 @@ func describeWorkers(run *history.Run, cluster *clusterfile.File, status *admin.
 				if worker := workers[name]; worker.Model == run.GetModelName(model) {
 					process.Model = model
 					process.CapacityRPS += int(worker.CapacityRPS)
+					process.CapacityTokens += int(worker.CapacityTokens)
 					process.Slots += int(worker.Slots)
 				}
 			}
@@ -311,10 +318,11 @@ func describeWorkers(run *history.Run, cluster *clusterfile.File, status *admin.
 
 // checkModelStatus checks that a model has no capacity and no floors beyond those that the checker will know of.
 func checkModelStatus(run *history.Run, model string, status *admin.Status) error {
-	var floorSum, capacity uint64
+	var floors catalog.Rates
+	var capacity uint64
 	for _, tenant := range run.Tenants {
 		if tenant.Model == model {
-			floorSum += uint64(tenant.FloorRPS)
+			floors = floors.Add(catalog.Rates{Requests: uint64(tenant.FloorRPS), Tokens: uint64(tenant.FloorTokens)})
 		}
 	}
 	for _, process := range run.Workers {
@@ -323,7 +331,9 @@ func checkModelStatus(run *history.Run, model string, status *admin.Status) erro
 		}
 	}
 	name := run.GetModelName(model)
-	switch reported := findModel(status, name); {
+	reported := findModel(status, name)
+	floorSum := floors.ConvertToRPS(catalog.Rates{Requests: capacity, Tokens: reported.LiveCapacityTokens})
+	switch {
 	case capacity == 0 || reported.LiveCapacityRPS != capacity:
 		return fmt.Errorf(
 			"model %q has a live capacity of %d requests/s, but the cluster file's workers declare %d: "+

@@ -74,6 +74,8 @@ type tenantAggregate struct {
 	offered, completed int64
 	bill               history.TenantUsage
 	samples            []deadlineSample
+	charges            []chargeSample
+	denials            []denialSample
 }
 
 // answer is how an attempt ended.
@@ -171,6 +173,8 @@ func (t *aggregate) merge(part *aggregate) {
 		target.completed += source.completed
 		target.bill.Add(source.bill)
 		target.samples = append(target.samples, source.samples...)
+		target.charges = append(target.charges, source.charges...)
+		target.denials = append(target.denials, source.denials...)
 	}
 	for key, source := range part.windows {
 		target := t.getWindow(key.tenant, key.window)

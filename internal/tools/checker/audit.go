@@ -106,6 +106,7 @@ func (t *aggregate) checkBill(r *request, ticket *ticket) {
 		bill.BilledRequests++
 		bill.PromptTokens += int64(outcome.PromptTokens)
 		bill.CompletionTokens += int64(outcome.CompletionTokens)
+		bill.CachedTokens += int64(outcome.CachedTokens)
 	}
 	completed := outcome.State == history.StateCompleted
 	switch {
@@ -132,6 +133,10 @@ func (t *aggregate) checkBill(r *request, ticket *ticket) {
 		t.reportRequest(ruleWrongBill, r, "billed %d+%d tokens, but the client was told %d+%d",
 			outcome.PromptTokens, outcome.CompletionTokens, result.PromptTokens, result.CompletionTokens)
 	}
+	if result := ticket.result; completed && result != nil && result.CachedTokens > outcome.CachedTokens {
+		t.reportRequest(ruleWrongBill, r, "billed %d cached tokens, but the client was told %d",
+			outcome.CachedTokens, result.CachedTokens)
+	}
 }
 
 // checkUsage checks that the cluster's bills equal the audit log's outcomes less its credits (P6).
@@ -143,6 +148,7 @@ func (t *aggregate) checkUsage() {
 		for _, credit := range credits {
 			t.tenants[credit.Tenant].bill.Add(history.TenantUsage{
 				BilledRequests: -1, PromptTokens: -int64(credit.PromptTokens), CompletionTokens: -int64(credit.CompletionTokens),
+				CachedTokens: -int64(credit.CachedTokens),
 			})
 		}
 	}

@@ -226,6 +226,9 @@ var eventKind = recordKind[history.AuditEvent]{
 			codeColumn(c, records, asFixed64, func(e *history.AuditEvent) *uint64 { return &e.GeneratedID })
 			codeColumn(c, records, asDelta, func(e *history.AuditEvent) *int64 { return &e.Arrival })
 		}
+		if c.hasMoreColumns() {
+			codeColumn(c, records, asVarint, func(e *history.AuditEvent) *uint32 { return &e.CachedTokens })
+		}
 	},
 }
 

@@ -68,6 +68,7 @@ func checkInPartitions(ctx context.Context, directory string, partitionBits int)
 	}
 	report = newReport(e.run)
 	total.checkWindows(report)
+	total.checkBalances(report)
 	for model := range e.modelTimelines {
 		total.checkCapacityHistory(model)
 	}

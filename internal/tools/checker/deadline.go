@@ -173,7 +173,7 @@ func markConforming(tenant history.Tenant, samples []deadlineSample, tolerance i
 	for index := range samples {
 		sample := &samples[index]
 		bucket.refill(sample.arrival)
-		sample.conforming = bucket.level >= 1
+		sample.conforming = bucket.level >= 1 || tenant.FloorTokens != 0 // A token floor's burst is part of its balance.
 		if sample.conforming {
 			bucket.level--
 		}
@@ -197,10 +197,12 @@ func markConforming(tenant history.Tenant, samples []deadlineSample, tolerance i
 
 // classifySamples sorts a contract's samples and applies the exclusions that depend on their order.
 // A contract is within its slot share while its work fits a bucket that fills at the share and holds one second of it.
+// With a max_concurrency that the slots cover, it always is.
 func (t *aggregate) classifySamples(tenant history.Tenant, samples []deadlineSample) {
 	slices.SortFunc(samples, compareSamples)
 	line := t.modelTimelines[tenant.Model]
-	share := float64(tenant.FloorRPS) * float64(line.slots) / float64(line.capacity) * float64(history.Second)
+	share := line.getSlotShare(&tenant) * float64(history.Second)
+	isWithinShare := tenant.MaxConcurrency != 0 && line.fitsConcurrency()
 	markConforming(tenant, samples, t.run.Limits.ClockTolerance.Microseconds())
 	work := tokenBucket{rate: share, depth: share}
 	var second int64
@@ -213,7 +215,7 @@ func (t *aggregate) classifySamples(tenant history.Tenant, samples []deadlineSam
 				second*history.Second,
 				(second+1)*history.Second+int64(tenant.DeadlineMs)*1000,
 			)
-			thinHeadroom = 4*lower < 5*line.floorSum
+			thinHeadroom = 4*float64(lower) < 5*line.exactFloorSum
 		}
 		work.refill(sample.arrival)
 		work.level = max(work.level-float64(sample.work), -work.depth)
@@ -223,7 +225,7 @@ func (t *aggregate) classifySamples(tenant history.Tenant, samples []deadlineSam
 		case sample.exclusion != covered:
 		case thinHeadroom:
 			sample.exclusion = excludedThinHeadroom
-		case work.level < 0:
+		case work.level < 0 && !isWithinShare:
 			sample.exclusion = excludedOverSlotShare
 		}
 	}

@@ -308,7 +308,7 @@ func (f *fixture) writeAudit(output io.Writer, usage []history.TenantUsage) {
 			}
 			_, _ = fmt.Fprintf(
 				output,
-				`{"type":%q,"time":%q,"id":%q,"tenant":%q,"model":"sim","request_id":%q,"window":%d,"class":%q,"code":%q,"state":%q,"worker":%q,"conforming":%t,"billed":%t,"prompt_tokens":%d,"completion_tokens":%d}`+"\n",
+				`{"type":%q,"time":%q,"id":%q,"tenant":%q,"model":"sim","request_id":%q,"window":%d,"class":%q,"code":%q,"state":%q,"worker":%q,"conforming":%t,"billed":%t,"prompt_tokens":%d,"completion_tokens":%d,"cached_tokens":%d}`+"\n",
 				types[e.Type],
 				formatTime(e.Time),
 				formatDecision(e.Decision),
@@ -323,6 +323,7 @@ func (f *fixture) writeAudit(output io.Writer, usage []history.TenantUsage) {
 				e.Billed,
 				e.PromptTokens,
 				e.CompletionTokens,
+				e.CachedTokens,
 			)
 			if e.Type == history.AuditCredit {
 				usage[e.Tenant].Add(history.TenantUsage{
@@ -331,6 +332,7 @@ func (f *fixture) writeAudit(output io.Writer, usage []history.TenantUsage) {
 			}
 			if e.Billed {
 				usage[e.Tenant].BilledRequests++
+				usage[e.Tenant].CachedTokens += int64(e.CachedTokens)
 				usage[e.Tenant].PromptTokens += int64(e.PromptTokens)
 				usage[e.Tenant].CompletionTokens += int64(e.CompletionTokens)
 			}

@@ -193,7 +193,7 @@ func (t *aggregate) checkIsolation(r, previous *request) {
 		}
 	}
 	for _, ticket := range r.tickets {
-		if ticket.assured && t.run.Tenants[r.key.Tenant].FloorRPS == 0 {
+		if ticket.assured && !t.run.Tenants[r.key.Tenant].HasContract() {
 			t.reportRequest(ruleClassGranted, r, "a tenant with no contract got the assured class")
 		}
 	}

@@ -130,6 +130,7 @@ type PhaseResult struct {
 type TenantResult struct {
 	Name         string `json:"name"`
 	FloorRPS     int    `json:"floor_rps"`
+	FloorTokens  int    `json:"floor_tokens_per_second,omitempty"`
 	Offered      int64  `json:"offered"`
 	Completed    int64  `json:"completed"`
 	MissedFloors int64  `json:"missed_floors"`
@@ -162,7 +163,8 @@ func newReport(run *history.Run) *Report {
 		)
 	}
 	for _, tenant := range run.Tenants {
-		report.Tenants = append(report.Tenants, TenantResult{Name: tenant.Name, FloorRPS: tenant.FloorRPS})
+		report.Tenants = append(report.Tenants,
+			TenantResult{Name: tenant.Name, FloorRPS: tenant.FloorRPS, FloorTokens: tenant.FloorTokens})
 	}
 	return report
 }

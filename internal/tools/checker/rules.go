@@ -11,6 +11,8 @@ const (
 	ruleUnreportedShortfall
 	ruleBestEffortNotShed
 	ruleReservationExceeded
+	ruleConcurrencyExceeded
+	ruleOverflowAdmitted
 	ruleOverReserved
 	ruleDeadWorkerCounted
 	ruleSlotsExceeded
@@ -49,6 +51,8 @@ var rules = [ruleCount]struct{ promise, name string }{
 	ruleUnreportedShortfall: {"P2", "unreported_shortfall"},
 	ruleBestEffortNotShed:   {"P2", "best_effort_not_shed"},
 	ruleReservationExceeded: {"P3", "reservation_exceeded"},
+	ruleConcurrencyExceeded: {"P3", "concurrency_exceeded"},
+	ruleOverflowAdmitted:    {"P3", "overflow_admitted"},
 	ruleOverReserved:        {"P3", "over_reserved"},
 	ruleDeadWorkerCounted:   {"P3", "dead_worker_counted"},
 	ruleSlotsExceeded:       {"P3", "slots_exceeded"},

@@ -71,9 +71,13 @@ type timeline struct {
 	nodes, learners outages
 	// noControl, noMajority and noShard are the periods without a majority: in the control group, in any
 	// group, and in the control group or each shard.
-	noControl, noMajority     outages
-	noShard                   []outages
+	noControl, noMajority outages
+	noShard               []outages
+	// floorSum includes the token floors, as the requests that take the same part of the workers, rounded up.
 	floorSum, capacity, slots int
+	// exactFloorSum is not rounded.
+	exactFloorSum                 float64
+	capacityTokens, tokenFloorSum int
 }
 
 func newTimeline(run *history.Run, faults []history.Fault) *timeline {
@@ -107,11 +111,15 @@ func newTimeline(run *history.Run, faults []history.Fault) *timeline {
 	for _, node := range run.Workers {
 		t.workers = append(t.workers, byNode[node.Name])
 		t.capacity += node.CapacityRPS
+		t.capacityTokens += node.CapacityTokens
 		t.slots += node.Slots
 	}
 	for _, tenant := range run.Tenants {
 		t.floorSum += tenant.FloorRPS
+		t.tokenFloorSum += tenant.FloorTokens
 	}
+	t.exactFloorSum = float64(t.floorSum) + float64(t.tokenFloorSum*t.capacity)/float64(max(t.capacityTokens, 1))
+	t.floorSum = int(math.Ceil(t.exactFloorSum))
 	if len(run.ShardVoters) == 0 {
 		t.noControl = findMajorityLosses(guards, slices.Collect(maps.Keys(guards)), run.Voters)
 	} else {
@@ -167,7 +175,7 @@ func findMajorityLosses(guards map[string]outages, names []string, voterCount in
 // lacksMajority reports whether the control group or the tenant's shard had no majority at some time from
 // start to end. The shard of a tenant without a contract is unknown, so any shard's outage counts.
 func (t *timeline) lacksMajority(tenant *history.Tenant, start, end int64) bool {
-	if tenant.FloorRPS > 0 && tenant.Shard < len(t.noShard) {
+	if tenant.HasContract() && tenant.Shard < len(t.noShard) {
 		return t.noShard[tenant.Shard].overlaps(start, end)
 	}
 	return t.noMajority.overlaps(start, end)
@@ -197,6 +205,27 @@ func (t *timeline) getCapacityBounds(start, end int64) (lower, upper int) {
 func (t *timeline) getReservation(floor, capacity int) (roundedDown, roundedUp int) {
 	if capacity >= t.floorSum {
 		return floor, floor
+	} else if t.tokenFloorSum > 0 { // The backed part of each unit is rounded down before it is divided.
+		share := float64(floor) * float64(capacity) / t.exactFloorSum
+		return max(int(share)-1, 0), int(math.Ceil(share))
 	}
 	return floor * capacity / t.floorSum, (floor*capacity + t.floorSum - 1) / t.floorSum
+}
+
+// getSlotShare returns the part of the slots that a contract's floor takes.
+func (t *timeline) getSlotShare(tenant *history.Tenant) float64 {
+	if tenant.FloorTokens != 0 {
+		return float64(tenant.FloorTokens) * float64(t.slots) / float64(t.capacityTokens)
+	}
+	return float64(tenant.FloorRPS) * float64(t.slots) / float64(t.capacity)
+}
+
+// fitsConcurrency reports whether the slots cover each contract's max_concurrency, or else its slot share, at once.
+func (t *timeline) fitsConcurrency() bool {
+	var sum float64
+	for index := range t.run.Tenants {
+		tenant := &t.run.Tenants[index]
+		sum += cmp.Or(float64(tenant.MaxConcurrency), t.getSlotShare(tenant))
+	}
+	return sum <= float64(t.slots)
 }

@@ -14,6 +14,9 @@ func (t *aggregate) countWindows(r *request) {
 	tenant := r.key.Tenant
 	for index, own := range r.tickets {
 		counts := t.getWindow(tenant, own.window)
+		if t.run.Tenants[tenant].MaxConcurrency != 0 {
+			t.sampleTicket(r, &r.tickets[index])
+		}
 		if !own.assured {
 			counts.bestEffort++
 			continue
@@ -30,10 +33,12 @@ func (t *aggregate) countWindows(r *request) {
 			counts.superseded++
 		}
 	}
-	if t.run.Tenants[tenant].FloorRPS == 0 {
+	if !t.run.Tenants[tenant].HasContract() {
 		return
 	}
-	countRefusal := func(window uint32, code history.Code) {
+	tolerance := t.run.Limits.ClockTolerance.Microseconds()
+	countRefusal := func(window uint32, code history.Code, sentAt, decidedBy int64) {
+		t.sampleRefusal(tenant, window, sentAt, decidedBy)
 		counts := t.getWindow(tenant, window)
 		counts.refused++
 		switch code {
@@ -50,7 +55,7 @@ func (t *aggregate) countWindows(r *request) {
 				r.attempts,
 				func(a history.Attempt) bool { return a.Decision == event.Decision && a.Code == event.Code },
 			) {
-			countRefusal(event.Window, event.Code)
+			countRefusal(event.Window, event.Code, r.start, event.Time+tolerance)
 		}
 	}
 	for index := range r.attempts {
@@ -63,7 +68,7 @@ func (t *aggregate) countWindows(r *request) {
 		switch {
 		case attempt.Has(history.FlagTicket) || attempt.Failure == history.FailureNotSent || attempt.Code.IsClientError():
 		case attempt.Code == history.CodeOverloaded || attempt.Code == history.CodeCapacityShortfall:
-			countRefusal(window, attempt.Code)
+			countRefusal(window, attempt.Code, attempt.GetSendTime(), attempt.GetEndTime())
 		case r.isDuplicate(attempt, window):
 		case attempt.Failure == history.FailureDisconnect || t.isOnFailingGateway(attempt):
 			if attempt.Failure != history.FailureDisconnect {
@@ -71,9 +76,10 @@ func (t *aggregate) countWindows(r *request) {
 			}
 			if !t.hasAudit && isUndecided(attempt) {
 				t.getWindow(tenant, window).unknown++
+				t.sampleUnknown(tenant, window, attempt)
 			}
 		default:
-			countRefusal(window, attempt.Code)
+			countRefusal(window, attempt.Code, attempt.GetSendTime(), attempt.GetEndTime())
 		}
 	}
 }
@@ -120,7 +126,7 @@ func (t *aggregate) checkWindows(report *Report) {
 	}
 	bestEffortAdmitted := make(map[modelWindow]int)
 	for key, counts := range t.windows {
-		if tenant := &t.run.Tenants[key.tenant]; tenant.FloorRPS == 0 {
+		if tenant := &t.run.Tenants[key.tenant]; !tenant.HasContract() {
 			bestEffortAdmitted[modelWindow{tenant.Model, key.window}] += counts.bestEffort
 		}
 	}
@@ -130,7 +136,7 @@ func (t *aggregate) checkWindows(report *Report) {
 	tolerance := t.run.Limits.ClockTolerance.Microseconds()
 	for _, key := range keys {
 		tenant, counts := t.run.Tenants[key.tenant], t.windows[key]
-		if tenant.FloorRPS == 0 {
+		if !tenant.HasContract() {
 			continue
 		}
 		line, start := t.modelTimelines[tenant.Model], int64(key.window)*history.Second
@@ -148,7 +154,7 @@ func (t *aggregate) checkWindows(report *Report) {
 				tenant.Name,
 				key.window,
 				detail,
-				tenant.FloorRPS,
+				tenant.FloorRPS+tenant.FloorTokens,
 				offered,
 				counts.assured,
 				counts.bestEffort,
@@ -156,14 +162,20 @@ func (t *aggregate) checkWindows(report *Report) {
 			)
 		}
 		t.checked["P3"]++
-		if counts.assured-counts.superseded > allowed {
+		if tenant.RejectsOverflow && counts.bestEffort > 0 {
+			reportWindow(ruleOverflowAdmitted, 1, "a best-effort admission under overflow: reject")
+		}
+		if tenant.FloorTokens == 0 && counts.assured-counts.superseded > allowed {
 			reportWindow(ruleReservationExceeded, 1, "more assured admissions than the reservation")
 		}
 		if line.lacksMajority(&tenant, start-tolerance, start+history.Second+tolerance) {
 			report.Exclusions.WindowsWithoutMajority++
 			continue
 		}
-		missed := min(offered, guaranteed) - admitted
+		missed, aboveFloorCount := min(offered, guaranteed)-admitted, max(0, offered-tenant.FloorRPS)
+		if tenant.MaxConcurrency != 0 { // checkBalances decides which of its requests were in-floor.
+			missed, aboveFloorCount = 0, offered
+		}
 		if lower >= line.floorSum {
 			t.checked["P1"]++
 			if missed > 0 {
@@ -181,7 +193,7 @@ func (t *aggregate) checkWindows(report *Report) {
 		if missed > 0 {
 			reportWindow(ruleReservationMissed, 1, "fewer assured admissions than the pro rata reservation")
 		}
-		if counts.overloaded > max(0, offered-tenant.FloorRPS) {
+		if counts.overloaded > aboveFloorCount {
 			reportWindow(ruleUnreportedShortfall, 1, "an in-floor request got overloaded instead of capacity_shortfall")
 		}
 		if upper < line.floorSum && counts.shortfall > 0 && bestEffortAdmitted[modelWindow{tenant.Model, key.window}] > 0 {

@@ -63,6 +63,9 @@ func (g *Group) listTenants() []Tenant {
 	return tenants
 }
 
+// maxEnvelopeTokens bounds what the simulator counts as prompt for the other fields of a body.
+const maxEnvelopeTokens = 256
+
 // setContract gives tenant floor, in the group's unit, and the group's other terms.
 func (g *Group) setContract(tenant *history.Tenant, floor int) {
 	tenant.DeadlineMs, tenant.MinOutputTokensPerSecond = g.DeadlineMs, g.MinOutputTokensPerSecond
@@ -73,5 +76,6 @@ func (g *Group) setContract(tenant *history.Tenant, floor int) {
 	}
 	getShare := func(sum int) int { return (sum*floor + g.FloorTokens - 1) / g.FloorTokens }
 	tenant.FloorTokens, tenant.MaxConcurrency = floor, getShare(g.MaxConcurrency)
+	tenant.MaxPromptTokens, tenant.MaxOutputTokens = g.PromptTokens.Max+g.PaddingBytes+maxEnvelopeTokens, g.OutputTokens.Max
 	tenant.Burst = cmp.Or(getShare(g.Burst), control.DefaultBurstSeconds*floor)
 }

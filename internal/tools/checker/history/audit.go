@@ -39,6 +39,7 @@ type AuditEvent struct {
 	Arrival                        int64
 	Window                         uint32
 	PromptTokens, CompletionTokens uint32
+	CachedTokens                   uint32
 	// Node indexes Run.Workers.
 	Node                        uint16
 	Type                        AuditType
@@ -117,6 +118,8 @@ func (p *AuditParser) Parse(line string) (AuditEvent, Capacity, error) {
 			event.PromptTokens = uint32(parseInteger(value))
 		case "completion_tokens":
 			event.CompletionTokens = uint32(parseInteger(value))
+		case "cached_tokens":
+			event.CachedTokens = uint32(parseInteger(value))
 		case "worker":
 			if node, known := p.nodes[value]; known {
 				event.Node = node

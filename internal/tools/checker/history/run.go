@@ -35,6 +35,8 @@ type Run struct {
 	Scenario string `json:"scenario"`
 	// Model is that of every Tenant, WorkerNode, Capacity and ShortfallSample whose own Model is empty.
 	Model string `json:"model"`
+	// TokenWeights are those of every model.
+	TokenWeights TokenWeights `json:"token_weights,omitzero"`
 	// Start is a whole second.
 	Start  int64   `json:"start_us"`
 	Phases []Phase `json:"phases"`
@@ -51,6 +53,13 @@ type Run struct {
 	Parts      int    `json:"parts"`
 	Generators int    `json:"generators"`
 	Limits     Limits `json:"limits"`
+}
+
+// TokenWeights are in thousandths.
+type TokenWeights struct {
+	Input       int64 `json:"input"`
+	CachedInput int64 `json:"cached_input"`
+	Output      int64 `json:"output"`
 }
 
 // Phase is a span of whole seconds that gets its own row in the report.
@@ -76,6 +85,9 @@ type Tenant struct {
 	// MaxConcurrency is 0 only for a request floor without that limit.
 	MaxConcurrency  int  `json:"max_concurrency,omitempty"`
 	RejectsOverflow bool `json:"rejects_overflow,omitempty"`
+	// MaxPromptTokens and MaxOutputTokens bound a request's tokens. They are set only with FloorTokens.
+	MaxPromptTokens int `json:"max_prompt_tokens,omitempty"`
+	MaxOutputTokens int `json:"max_output_tokens,omitempty"`
 	// Shard is the contract's index in Run.ShardVoters.
 	Shard int `json:"shard,omitempty"`
 	// SendsKeyless says that some of the tenant's requests have no Idempotency-Key.
@@ -235,6 +247,7 @@ type TenantUsage struct {
 	BilledRequests   int64  `json:"billed_requests"`
 	PromptTokens     int64  `json:"prompt_tokens"`
 	CompletionTokens int64  `json:"completion_tokens"`
+	CachedTokens     int64  `json:"cached_tokens"`
 }
 
 // SumUsage adds the bills of disjoint sets of tickets.
@@ -258,6 +271,7 @@ func (u *TenantUsage) Add(other TenantUsage) {
 	u.BilledRequests += other.BilledRequests
 	u.PromptTokens += other.PromptTokens
 	u.CompletionTokens += other.CompletionTokens
+	u.CachedTokens += other.CachedTokens
 }
 
 // Replay is what the cluster's own replay of its log found, as in `floorguard audit replay`.
