@@ -135,8 +135,8 @@ func (o Ownerships) IsFormerOwner(tenant protocol.TenantID, shard protocol.Shard
 
 // IsHandingOver reports whether the shard is a former owner of the tenant that every request of window must pass.
 func (o Ownerships) IsHandingOver(tenant protocol.TenantID, shard protocol.ShardID, window protocol.Window) bool {
-	return o.IsFormerOwner(tenant, shard) && slices.ContainsFunc(o.GetOwners(tenant), func(owner Owner) bool {
-		return owner.Shard == shard && owner.IsRequiredFor(window, NoWindow)
+	return slices.ContainsFunc(o.GetOwners(tenant), func(owner Owner) bool {
+		return owner.Shard == shard && owner.State != OwnerActive && owner.IsRequiredFor(window, NoWindow)
 	})
 }
 

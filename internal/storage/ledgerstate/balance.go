@@ -20,8 +20,9 @@ type Balance struct {
 	windows [WindowCount]WindowCosts
 	// LastWindow is the last one whose Carry is computed.
 	LastWindow protocol.Window
-	// Sequence is that of the period of ownership in which the windows were last copied from a former owner.
-	Sequence uint32
+	// Version rises with each decision, to at least its time. InheritedVersion is that of the former owner's balance
+	// from which the windows were copied.
+	Version, InheritedVersion protocol.Time
 	// Settled sums what outcomes on this shard have charged, and Inherited what those on former owners have.
 	Settled, Inherited int64
 	// SettledAt is the window of the last of those outcomes.
@@ -49,7 +50,8 @@ func (b *Balance) Code(c *codec.Coder) {
 		codec.Int(c, &costs.Assured)
 		codec.Delta(c, &costs.Offered, costs.Assured)
 	}
-	codec.Uint(c, &b.Sequence)
+	codec.Int(c, &b.Version)
+	codec.Delta(c, &b.InheritedVersion, b.Version)
 	codec.Int(c, &b.Settled)
 	codec.Int(c, &b.Inherited)
 	codec.Delta(c, &b.SettledAt, b.LastWindow)
@@ -57,15 +59,33 @@ func (b *Balance) Code(c *codec.Coder) {
 
 // Handover is what a tenant's former owners know of one contract, beyond the counts in a protocol.Redirect.
 type Handover struct {
-	Balance Balance
-	// OpenCount counts their open assured tickets.
-	OpenCount uint32
+	Balance    Balance
+	OpenCounts []OpenCount
+}
+
+// OpenCount counts the open assured tickets of one owner.
+type OpenCount struct {
+	Shard protocol.ShardID
+	Count uint32
+}
+
+// SumOpenCounts omits those of shard, to which the tenant may be returning.
+func (h Handover) SumOpenCounts(shard protocol.ShardID) (sum uint32) {
+	for _, open := range h.OpenCounts {
+		if open.Shard != shard {
+			sum += open.Count
+		}
+	}
+	return sum
 }
 
 // Code implements codec.Codable.
 func (h *Handover) Code(c *codec.Coder) {
 	h.Balance.Code(c)
-	codec.Uint(c, &h.OpenCount)
+	codec.SliceFunc(c, &h.OpenCounts, func(c *codec.Coder, open *OpenCount) {
+		codec.Uint(c, &open.Shard)
+		codec.Uint(c, &open.Count)
+	})
 }
 
 // Encode returns the value of protocol.Redirect.Handover.

@@ -144,6 +144,7 @@ func withoutDurations(outcome protocol.Outcome) protocol.Outcome {
 	outcome.Execution = 0
 	outcome.FirstContentTime = 0
 	outcome.SkippedTime = 0
+	outcome.CachedTokens = 0 // A closed ticket does not keep them, and checkUsage checks their bill.
 	return outcome
 }
 
@@ -172,6 +173,7 @@ func (c *checker) checkUsage(answered *attempt) {
 		case logged.outcome.Billed:
 			usage.Requests++
 			usage.PromptTokens += uint64(logged.outcome.PromptTokens)
+			usage.CachedTokens += uint64(logged.outcome.PromptTokens / 3)
 			usage.CompletionTokens += uint64(logged.outcome.CompletionTokens)
 		}
 		if usage != (protocol.Usage{}) {
@@ -369,7 +371,9 @@ func (c *checker) checkFloor(sent *attempt) bool {
 	if contract == nil || isServed || cause == protocol.CodeRequestIDConflict || cause == protocol.CodeRequestIDExpired {
 		return contract != nil
 	}
-	if count := c.assured[tenantWindow{sent.request.tenant, window}]; count < contract.FloorRPS {
+	if contract.IsTokenFloor() {
+		c.checkUndecidedTokenRequest(sent, window)
+	} else if count := c.assured[tenantWindow{sent.request.tenant, window}]; count < contract.FloorRPS {
 		c.fail(P1, "%v ends with reason %d and %+v, but window %d has %d assured tickets for a floor of %d",
 			sent, sent.EndReason, sent.Status, window, count, contract.FloorRPS)
 	}
@@ -412,7 +416,7 @@ func (c *checker) checkCapacity() {
 		}
 		healthy := c.sumHealthyCapacity(committed.at, committed.at)
 		if c.scenario.Mode != AllFaults && model.GetShortfallRPS() > 0 &&
-			healthy >= model.FloorSumRPS &&
+			healthy >= model.FloorSumRPS+model.FloorSumTokens/tokensPerRequest &&
 			model.GetShortfallRPS() > c.sumCutOffCapacity(index) {
 			c.fail(
 				P2,

@@ -35,6 +35,8 @@ type decision struct {
 	// creditedAt is 0 unless a credit, with creditCause, has reversed the bill.
 	creditedAt  time.Duration
 	creditCause protocol.Code
+	// estimate is what an assured ticket has charged to a token floor, or 0.
+	estimate int64
 }
 
 type tenantWindow struct {
@@ -67,12 +69,16 @@ func (a *audit) readEntry(entry wal.Entry) {
 	if header.Time < a.header.Time {
 		a.fail(P6, "the time of shard %d moves back at index %d", a.shard, entry.Index)
 	}
-	a.header = header
+	previousTime := a.header.Time
+	if a.header = header; header.Time.Window() != previousTime.Window() {
+		a.recordGains(previousTime)
+	}
 	a.replayed.Begin(header)
 	for next := a.decoder.Next(); next != nil; next = a.decoder.Next() {
 		switch next := next.(type) {
 		case *record.Plans:
 			a.version = next.Version
+			a.recordGains(header.Time)
 		case *record.Decision:
 			a.readDecision(entry.Index, next)
 		case *record.Assign:
@@ -88,6 +94,9 @@ func (a *audit) readEntry(entry wal.Entry) {
 			closed.closedIndex = entry.Index
 			closed.closedAt = *a.now
 			a.openCount--
+			if closed.estimate != 0 {
+				a.settleTokens(closed)
+			}
 		case *record.Credit:
 			a.readCredit(next)
 		}
@@ -149,6 +158,10 @@ func (a *audit) readDecision(index uint64, logged *record.Decision) {
 	counts := a.counts[key]
 	contract := source.Plans.FindPlan(key.window).FindContract(sent.Tenant, sent.Model)
 	isCovered := contract != nil && sent.Size.BodyBytes <= maxRequestBytes
+	if isCovered && contract.IsTokenFloor() {
+		a.decisions[len(a.decisions)-1].estimate = a.checkTokenDecision(logged, contract)
+		return
+	}
 	isInFloor := isCovered && counts.offered < contract.FloorRPS
 	isReserved := isInFloor && counts.assured < contract.ReservedRPS
 	isAssured := logged.Cause == protocol.CodeNone && logged.Class == protocol.Assured
@@ -229,10 +242,13 @@ func (h *history) checkCatalog(previous, current *catalog.Catalog) {
 	for _, plan := range current.Plans[oldest:] {
 		floorSum, isIncrease := sumFloors(&plan), false
 		for _, contract := range plan.Contracts {
-			share := uint64(contract.FloorRPS) * min(capacity, floorSum) / floorSum
-			reserved := uint64(contract.ReservedRPS)
-			if reserved > min(share+1, uint64(contract.FloorRPS)) ||
-				reserved < share && !isHeld {
+			floor, reserved := uint64(contract.GetFloorRate()), uint64(contract.GetReservedRate())
+			share := floor * min(capacity, floorSum) / floorSum
+			minShare := share
+			if h.scenario.HasTokenFloors && capacity < floorSum { // The sum in each unit is rounded down too.
+				minShare = max(share, 1) - 1
+			}
+			if reserved > min(share+1, floor) || reserved < minShare && !isHeld {
 				h.fail(
 					P2,
 					"catalog %d reserves %+v, with capacity %d for floors of %d",
@@ -242,12 +258,12 @@ func (h *history) checkCatalog(previous, current *catalog.Catalog) {
 					floorSum,
 				)
 			}
-			if contract.ReservedRPS < contract.FloorRPS && plan.From == current.Plans.FindPlan(current.Time.Window()).From &&
+			if reserved < floor && plan.From == current.Plans.FindPlan(current.Time.Window()).From &&
 				h.isCovered(floorSum, current.Time) {
 				h.fail(P1, "catalog %d has not reserved %+v, which began in window %d", current.Version, contract, plan.From)
 			}
 			before := previous.Plans.FindPlan(plan.From).FindContract(contract.Tenant, contract.Model)
-			isIncrease = isIncrease || contract.ReservedRPS > 0 && (before == nil || contract.ReservedRPS > before.ReservedRPS)
+			isIncrease = isIncrease || reserved > 0 && (before == nil || reserved > uint64(before.GetReservedRate()))
 		}
 		var total uint64
 		for _, shard := range h.audits {
@@ -257,10 +273,10 @@ func (h *history) checkCatalog(previous, current *catalog.Catalog) {
 			}
 			total += usable
 		}
-		if total > capacity {
+		if total > capacity*tokensPerRequest {
 			h.fail(
 				P3,
-				"under catalog %d the shards may use %d of a capacity of %d from window %d",
+				"under catalog %d the shards may use %d tokens/s of a capacity of %d requests/s from window %d",
 				current.Version,
 				total,
 				capacity,
@@ -272,15 +288,16 @@ func (h *history) checkCatalog(previous, current *catalog.Catalog) {
 
 func sumFloors(plan *catalog.Plan) (sum uint64) {
 	for _, contract := range plan.Contracts {
-		sum += uint64(contract.FloorRPS)
+		sum += uint64(contract.FloorRPS + contract.FloorTokens/tokensPerRequest)
 	}
 	return sum
 }
 
+// sumReservations returns tokens a second.
 func (a *audit) sumReservations(plan *catalog.Plan) (sum uint64) {
 	for _, contract := range plan.Contracts {
 		if a.findDecidingOwner(contract.Tenant).Shard == a.shard {
-			sum += uint64(contract.ReservedRPS)
+			sum += uint64(contract.ReservedRPS*tokensPerRequest + contract.ReservedTokens)
 		}
 	}
 	return sum

@@ -30,7 +30,7 @@ type execution struct {
 
 // getTokens returns counts that no other execution has.
 func (e *execution) getTokens() core.Tokens {
-	return core.Tokens{Prompt: e.number, Completion: e.eventCount * e.body.choiceCount}
+	return core.Tokens{Prompt: e.number, Cached: e.number / 3, Completion: e.eventCount * e.body.choiceCount}
 }
 
 // hasInvalidOutput is true for half of the executions that fail.

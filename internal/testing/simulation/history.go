@@ -123,11 +123,13 @@ type history struct {
 	// cutOffWorkers has, by the lease clock of each proposed change, the workers that had no route to its leader.
 	cutOffWorkers map[time.Duration][]*machine
 
-	entries        [][]wal.Entry // by group, from index 1
-	snapshotHashes map[[2]uint64]uint64
-	catalogs       []committedCatalog
-	audits         []*audit                      // by shard
-	counts         map[tenantWindow]windowCounts // over all shards
+	entries                 [][]wal.Entry // by group, from index 1
+	snapshotHashes          map[[2]uint64]uint64
+	catalogs                []committedCatalog
+	audits                  []*audit                      // by shard
+	counts                  map[tenantWindow]windowCounts // over all shards
+	tokenAccounts           map[protocol.TenantID]*tokenAccount
+	exactTokenDecisionCount int
 }
 
 func newHistory(scenario *Scenario, now *time.Duration) *history {
@@ -137,6 +139,7 @@ func newHistory(scenario *Scenario, now *time.Duration) *history {
 		outages:        map[*machine][]outage{},
 		entries:        make([][]wal.Entry, scenario.ShardCount+1),
 		counts:         map[tenantWindow]windowCounts{},
+		tokenAccounts:  map[protocol.TenantID]*tokenAccount{},
 		snapshotHashes: map[[2]uint64]uint64{},
 		cutOffWorkers:  map[time.Duration][]*machine{},
 		catalogs:       []committedCatalog{{Catalog: new(catalog.Catalog)}},

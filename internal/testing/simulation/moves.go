@@ -43,6 +43,8 @@ func (s *simulation) observeRedirects(reply *protocol.ShardReply) {
 		}
 		if s.Bug == DropRedirectCounts {
 			update.Redirect = protocol.Redirect{Sequence: update.Redirect.Sequence}
+		} else if s.Bug == DropHandover {
+			update.Redirect.Handover = ""
 		}
 	}
 }

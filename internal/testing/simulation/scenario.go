@@ -51,6 +51,8 @@ const (
 	DropRedirectCounts
 	// SealWithoutRequestIDs makes the source of a move state that it has no timestamped request ID.
 	SealWithoutRequestIDs
+	// DropHandover makes a gateway forward a redirect without its balance and open tickets.
+	DropHandover
 )
 
 // Scenario determines a run.
@@ -103,6 +105,8 @@ type Scenario struct {
 	InboxLimits                                      shardhost.InboxLimits
 	// HasSmallOutputLimits lets one large result exceed the size limit, or fill a worker's storage.
 	HasSmallOutputLimits bool
+	// HasTokenFloors gives the tenants with an even index token floors.
+	HasTokenFloors bool
 	// HasAlias makes the clients request an alias of the pool and its adapters.
 	HasAlias bool
 	// HasResultStore makes the workers write to a store that is slow and sometimes fails. No node reads it.

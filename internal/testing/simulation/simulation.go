@@ -57,6 +57,8 @@ type Result struct {
 	ReplicaRedirects int
 	// FloorAttempts counts the attempts to which P1 applied.
 	FloorAttempts int
+	// ExactTokenDecisions counts the decisions under token floors whose balance the reference knew exactly.
+	ExactTokenDecisions int
 	// Refusals, Outcomes and Credits count those of the log by cause.
 	Refusals, Outcomes, Credits [protocol.CodeCount]int
 	// Traffic has, for guards, gateways and workers, each node's counts during Scenario.Duration.
@@ -125,6 +127,7 @@ func (s *simulation) summarizeRun() Result {
 	result.AddedLatencies = s.listAddedLatencies()
 	result.Periods = s.summarizePeriods()
 	result.TraceHash, result.Simulated = s.traceHash, s.now
+	result.ExactTokenDecisions = s.history.exactTokenDecisionCount
 	result.Moves = s.history.countMoves()
 	result.Requests, result.Executions = len(s.history.requests), len(s.history.executions)
 	for _, log := range s.history.audits {
@@ -215,6 +218,7 @@ func (s *simulation) buildTenantSpecs(floors []uint32) []control.TenantSpec {
 			specs[index].Contracts = []control.ContractSpec{
 				{Model: modelName, FloorRPS: floors[index], Deadline: 3 * s.ServiceTime, MaxRequestBytes: maxRequestBytes},
 			}
+			s.convertToTokenFloor(index, &specs[index].Contracts[0])
 		}
 	}
 	return specs
@@ -232,6 +236,12 @@ func (s *simulation) startCluster() {
 	keys := make([]catalog.Key, s.TenantCount)
 	for index := range keys {
 		keys[index] = catalog.Key{Tenant: protocol.TenantID(index + 1), Hash: catalog.HashSecret([]byte(strconv.Itoa(index)))}
+	}
+	if s.HasTokenFloors {
+		weights := catalog.TokenWeights{Input: 1000, CachedInput: 500, Output: 4000}
+		pool := control.ModelSpec{ListedModel: catalog.ListedModel{Name: modelName, Pool: modelName, TokenWeights: weights}}
+		s.submitCommand(control.ApplyModels([]control.ModelSpec{pool}, false,
+			func(*catalog.Catalog, *catalog.Change) error { return nil }))
 	}
 	s.submitCommand(control.ApplyTenants(s.buildTenantSpecs(s.Floors), false))
 	s.submitCommand(control.CreateKeys(keys))
@@ -299,6 +309,9 @@ func (s *simulation) checkLiveness() (healedAt time.Duration) {
 	oldExecutions := s.history.executions
 	var recoveryRequests []*attempt
 	for _, contract := range plan.Contracts {
+		if contract.IsTokenFloor() { // It may be in debt, so only checkFloor applies.
+			s.submitAttempt(s.newRequest(contract.Tenant), lifecycle.KindExecute, 0)
+		}
 		for position := range contract.FloorRPS {
 			s.scheduleExternal((time.Second-2*margin)*time.Duration(position)/time.Duration(contract.FloorRPS), func() {
 				recoveryRequest := s.newRequest(contract.Tenant)
@@ -348,7 +361,7 @@ func (s *simulation) findMissingCapacity() string {
 	model := s.history.getCatalog().
 		GetModel(1)
 	if model == nil || model.LiveWorkers != uint64(s.WorkerCount) ||
-		model.ReservedRPS != model.FloorSumRPS {
+		model.ReservedRPS != model.FloorSumRPS || model.ReservedTokens != model.FloorSumTokens {
 		return fmt.Sprintf("capacity or reservations are missing: %+v", model)
 	}
 	return ""

@@ -102,6 +102,14 @@ func TestRetryOfAnAliasRunsAndIsBilledAsTheModelOfItsTicket(t *testing.T) {
 	runSeeds(t, simulation.DrawAliasScenario)
 }
 
+func TestTokenBalancesThroughFailoversAndMoves(t *testing.T) {
+	total := runSeeds(t, simulation.DrawTokenScenario)
+	if *seedCount >= 100 {
+		assert.Greater(t, total.ExactTokenDecisions, total.Requests/10)
+		assert.Greater(t, total.Moves, int(*seedCount))
+	}
+}
+
 func TestMoves(t *testing.T) {
 	total := runSeeds(t, simulation.DrawMoveScenario)
 	if *seedCount >= 100 {
@@ -142,6 +150,7 @@ func TestShardThatNeedsAControlSnapshotThroughARelayMissesNoFloor(t *testing.T) 
 
 func addResult(total, added *simulation.Result) {
 	total.Moves += added.Moves
+	total.ExactTokenDecisions += added.ExactTokenDecisions
 	total.Redirects += added.Redirects
 	total.ReplicaRedirects += added.ReplicaRedirects
 	total.Simulated += added.Simulated
@@ -186,6 +195,7 @@ func TestInjectedBugsAreFound(t *testing.T) {
 		"keep an expired reservation lease":     {simulation.KeepExpiredReservationLease, simulation.P3},
 		"reply on the last accepted connection": {simulation.ReplyOnLastAccepted, simulation.Liveness},
 		"drop the counts of a redirect":         {simulation.DropRedirectCounts, simulation.P3},
+		"drop the balance of a redirect":        {simulation.DropHandover, simulation.P3},
 		"seal without request IDs":              {simulation.SealWithoutRequestIDs, simulation.P5},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -193,6 +203,8 @@ func TestInjectedBugsAreFound(t *testing.T) {
 			drawScenario := simulation.DrawScenario
 			if injected.bug == simulation.DropRedirectCounts || injected.bug == simulation.SealWithoutRequestIDs {
 				drawScenario = simulation.DrawMoveScenario
+			} else if injected.bug == simulation.DropHandover {
+				drawScenario = simulation.DrawTokenScenario
 			}
 			for seed := range uint64(maxSeedCount) {
 				scenario := drawScenario(seed)

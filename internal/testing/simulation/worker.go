@@ -45,7 +45,8 @@ func (s *simulation) bootWorker(p *process) {
 	}
 	w.hosted = w.host.AddWorker(
 		protocol.Registration{Name: p.name, Model: modelName, Address: p.name, Slots: s.WorkerSlots,
-			CapacityRPS: s.WorkerCapacityRPS, CancelDelay: s.CancelDelay},
+			CapacityRPS: s.WorkerCapacityRPS, CapacityTokens: s.WorkerCapacityRPS * tokensPerRequest,
+			CancelDelay: s.CancelDelay},
 		w,
 	)
 	s.workers[p.index], p.accept = w, w.acceptSocket

@@ -84,21 +84,11 @@ func TestTokenFloorVerdicts(t *testing.T) {
 			addLongCompletion(f, 5.1)
 			refuse(f, 5.3)
 		}, []string{"P1 floor_missed"}},
-		{"an admission beyond max_concurrency", func(f *fixture) {
-			for _, second := range []float64{5.1, 5.2, 5.3} {
-				addLongCompletion(f, second)
-			}
-		}, []string{"P3 concurrency_exceeded"}},
 		{"a request floor is refused below max_concurrency", func(f *fixture) {
 			f.run.Tenants[acme] = history.Tenant{Name: "acme", FloorRPS: 10, MaxConcurrency: 2, DeadlineMs: 3000}
 			addLongCompletion(f, 5.1)
 			refuse(f, 5.3)
 		}, []string{"P1 floor_missed"}},
-		{"overflow spills although it must be rejected", func(f *fixture) {
-			f.run.Tenants[acme].RejectsOverflow = true
-			f.addWindow(5, 4)
-			f.addCompletion(acme, getTime(5.95), false)
-		}, []string{"P3 overflow_admitted"}},
 		{"a shortfall gives three quarters", func(f *fixture) { addShortfallWindows(f, 3) }, nil},
 		{"a shortfall gives the whole floor", func(f *fixture) { addShortfallWindows(f, 4) },
 			[]string{"P3 reservation_exceeded"}},

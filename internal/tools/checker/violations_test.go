@@ -25,6 +25,17 @@ var brokenHistories = []struct {
 		[]rule{ruleFloorMissed},
 		func(f *fixture, _ *records) { f.addCompletion(acme, getTime(5), false) },
 	},
+	{"a third ticket is open with max_concurrency 2", []rule{ruleConcurrencyExceeded}, func(f *fixture, _ *records) {
+		f.run.Tenants[acme].MaxConcurrency, f.run.Tenants[acme].DeadlineMs = 2, 3000
+		for _, second := range []float64{5.1, 5.2, 5.3} {
+			addLongCompletion(f, second)
+		}
+	}},
+	{"overflow spills although it must be rejected", []rule{ruleOverflowAdmitted}, func(f *fixture, _ *records) {
+		f.run.Tenants[acme].RejectsOverflow = true
+		f.addWindow(5, 10)
+		f.addCompletion(acme, getTime(5.99), false)
+	}},
 	{"a leader election causes guard_unavailable", []rule{ruleFloorMissed}, func(f *fixture, _ *records) {
 		f.addFault("guard-1", "guard", history.EffectCrash, 5, 9)
 		attempt := &f.addAttempt(acme, getTime(5.1)).attempts[0]

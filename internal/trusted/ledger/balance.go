@@ -38,17 +38,17 @@ func (l *Ledger) chargeBalance(account uint32, balance *Balance, window protocol
 	balance.LastWindow = last
 }
 
-// getBalance returns an account's present balance, with what a redirect says of the tenant's former owners. The first
-// one in a period of ownership brings their balance. Each later one brings what their outcomes have charged since.
+// getBalance returns an account's present balance, with what a redirect says of the tenant's former owners. Their
+// balance replaces an older one. Each later redirect brings what their outcomes have charged since.
 func (l *Ledger) getBalance(account uint32, contract *catalog.Contract, redirect *protocol.Redirect) Balance {
 	balance, former := l.GetAccounts()[account].Balance, ledgerstate.DecodeHandover(redirect).Balance
 	total, now := former.Settled+former.Inherited, l.Time.Window()
-	if former.LastWindow != 0 && balance.Sequence < redirect.Sequence {
+	if former.LastWindow != 0 && (former.Version > balance.Version || balance.Version == 0) {
 		balance = former
-		balance.Sequence, balance.Settled, balance.Inherited = redirect.Sequence, 0, total
+		balance.InheritedVersion, balance.Settled, balance.Inherited = former.Version, 0, total
 	}
 	l.chargeBalance(account, &balance, min(balance.LastWindow, now), 0, 0)
-	if total > balance.Inherited {
+	if former.Version == balance.InheritedVersion && total > balance.Inherited {
 		_, reserved, burst := contract.GetCostLimits()
 		rest := total - balance.Inherited
 		if balance.GetWindow(now).Carry+reserved > burst { // An idle tenant's gains since the outcome have paid for it.

@@ -78,7 +78,7 @@ func (l *Ledger) GetFloorStatus(attempt *protocol.Attempt) (status FloorStatus) 
 
 // countOpenTickets counts an account's open assured tickets over all owners of its tenant.
 func (l *Ledger) countOpenTickets(account uint32, attempt *protocol.Attempt) uint32 {
-	return l.GetAccounts()[account].OpenAssuredCount + ledgerstate.DecodeHandover(&attempt.Redirect).OpenCount
+	return l.GetAccounts()[account].OpenAssuredCount + ledgerstate.DecodeHandover(&attempt.Redirect).SumOpenCounts(l.Shard)
 }
 
 // getWindowCounts returns the counts of an attempt's window over all owners of its tenant. An owner's counts
@@ -126,6 +126,7 @@ func (l *Ledger) countRequest(status *FloorStatus, attempt *protocol.Attempt) {
 	account := &l.GetAccounts()[status.Account]
 	if status.Contract.IsTokenFloor() {
 		account.Balance = l.getBalance(status.Account, status.Contract, &attempt.Redirect)
+		account.Balance.Version = max(account.Balance.Version+1, l.Time)
 		l.chargeBalance(status.Account, &account.Balance, attempt.Arrival.Window(), offered, assured)
 		return
 	}

@@ -52,7 +52,9 @@ func (l *Ledger) NewRedirect(attempt *protocol.Attempt, next *catalog.Owner) pro
 		window := attempt.Arrival.Window()
 		if contract := l.GetContract(account, window); contract != nil && contract.MaxConcurrency != 0 &&
 			l.Ownerships.IsHandingOver(attempt.Tenant, l.Shard, window) {
-			handover := ledgerstate.Handover{OpenCount: l.countOpenTickets(account, attempt)}
+			handover := ledgerstate.DecodeHandover(&attempt.Redirect)
+			open := ledgerstate.OpenCount{Shard: l.Shard, Count: l.GetAccounts()[account].OpenAssuredCount}
+			handover.OpenCounts = append(handover.OpenCounts, open)
 			if contract.IsTokenFloor() {
 				handover.Balance = l.getBalance(account, contract, &attempt.Redirect)
 			}
