@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -72,19 +71,19 @@ func (s *ContractSpec) buildContract(
 	}
 	contract.BurstTokens = cmp.Or(s.Burst, DefaultBurstSeconds*s.FloorTokens)
 	if contract.MaxConcurrency == 0 {
-		contract.MaxConcurrency = computeSlotShare(next.GetModel(key.Model), &contract, previous)
+		contract.MaxConcurrency = computeConcurrency(next.GetModel(key.Model), &contract, previous)
 	}
 	return contract
 }
 
-// computeSlotShare returns a token floor's part of the model's slots, rounded up. It is stored, so that the contract's
-// limits change only with an apply. Without live capacity, it keeps the limit of previous.
-func computeSlotShare(model *catalog.Model, contract, previous *catalog.Contract) uint32 {
+// computeConcurrency returns a token floor's default max_concurrency. It is stored, so that the contract's limits
+// change only with an apply. Without live capacity, it keeps the limit of previous.
+func computeConcurrency(model *catalog.Model, contract, previous *catalog.Contract) uint32 {
 	if model == nil || model.LiveCapacityTokens == 0 {
 		return max(cmp.Or(previous, contract).MaxConcurrency, 1)
 	}
-	share := (uint64(contract.FloorTokens)*model.LiveSlots-1)/model.LiveCapacityTokens + 1
-	return uint32(min(share, math.MaxUint32))
+	budget := catalog.NewSlotBudget(model, nil)
+	return budget.GetDefaultConcurrency(contract)
 }
 
 // buildContracts returns all contracts after the change, also those that start later.

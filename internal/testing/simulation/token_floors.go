@@ -2,6 +2,8 @@ package simulation
 
 import (
 	"math"
+	"slices"
+	"time"
 
 	"github.com/floorguard/floorguard/internal/guard/control"
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -56,7 +58,9 @@ type tokenAccount struct {
 	// remoteCost and remoteCount are of the outcomes on former owners, which the deciding one learns of later.
 	remoteCost  int64
 	remoteCount uint32
-	lastShard   protocol.ShardID // of the latest decision
+	// fullTimes are those of the commits of decisions that may have found max_concurrency reached.
+	fullTimes []time.Duration
+	lastShard protocol.ShardID // of the latest decision
 }
 
 func (h *history) getTokenAccount(tenant protocol.TenantID) *tokenAccount {
@@ -142,6 +146,9 @@ func (a *audit) checkTokenDecision(logged *record.Decision, contract *catalog.Co
 		fail(P3, "spills")
 	}
 	w.mayBeSpent = w.mayBeSpent || owed[0] <= 0
+	if openCounts[1] >= contract.MaxConcurrency {
+		account.fullTimes = append(account.fullTimes, *a.now)
+	}
 	if owed[0] == owed[1] {
 		a.exactTokenDecisionCount++
 	}
@@ -180,8 +187,11 @@ func (a *audit) settleTokens(closed *decision) {
 // checkUndecidedTokenRequest checks an attempt of a token floor that got no assured ticket. The audit has checked one
 // with a decision.
 func (c *checker) checkUndecidedTokenRequest(sent *attempt, window protocol.Window) {
-	if sent.Status.Decision == 0 && !c.getTokenAccount(sent.request.tenant).getWindow(window).mayBeSpent {
-		c.fail(P1, "%v ends with reason %d and no decision, but no request has found the balance of window %d spent",
+	account := c.getTokenAccount(sent.request.tenant)
+	isDuringAttempt := func(at time.Duration) bool { return sent.submittedAt <= at && at <= sent.finishedAt }
+	if sent.Status.Decision == 0 && !account.getWindow(window).mayBeSpent &&
+		!slices.ContainsFunc(account.fullTimes, isDuringAttempt) {
+		c.fail(P1, "%v ends with reason %d and no decision, but no request has found a limit of window %d reached",
 			sent, sent.EndReason, window)
 	}
 }
