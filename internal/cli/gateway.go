@@ -76,13 +76,13 @@ func newGatewayCommand() *cobra.Command {
 		&config.FlushInterval,
 		"flush-interval",
 		config.FlushInterval,
-		"least average time between packets to guards",
+		"least average time between packets to guards while cores are scarce",
 	)
 	flags.DurationVar(
 		&config.CoalesceInterval,
 		"coalesce-interval",
 		config.CoalesceInterval,
-		"time between rounds of input under load, halved while most cores are idle; 0 disables",
+		"time between rounds of input while cores are scarce; 0 disables",
 	)
 	flags.IntVar(
 		&config.MaxRequestBytes,

@@ -56,7 +56,7 @@ func newGuardCommand() *cobra.Command {
 		&config.CoalesceInterval,
 		"coalesce-interval",
 		guard.DefaultCoalesceInterval,
-		"decide in steps this far apart under load, to save CPU; 0 disables",
+		"decide in steps this far apart while cores are scarce, to save CPU; 0 disables",
 	)
 	flags.Duration("learner-budget", 0, "")
 	_ = flags.MarkDeprecated("learner-budget", "no request waits for the learner") // The flag exists.

@@ -81,7 +81,7 @@ func newWorkerCommand() *cobra.Command {
 		&config.CoalesceInterval,
 		"coalesce-interval",
 		config.CoalesceInterval,
-		"time between rounds of input under load, halved while most cores are idle; 0 disables",
+		"time between rounds of input while cores are scarce; 0 disables",
 	)
 	flags.StringVar(
 		&config.ExecutionLog,

@@ -33,6 +33,7 @@ func (g *gateway) unlock() {
 func (g *gateway) finishRound() time.Duration {
 	now := g.lock()
 	g.machine.Workers.SetStreamGap(g.loop.GetStreamGap())
+	g.machine.SetFlushInterval(g.loop.ScaleInterval(g.config.FlushInterval))
 	next := g.machine.Advance(now)
 	g.sendKeepalives(now)
 	g.dirty, g.flushing = g.flushing, g.dirty

@@ -43,7 +43,7 @@ type Config struct {
 	// Peers are guard addresses to ask for the member list when the disk has none.
 	Peers    []string
 	Learners []string
-	// CoalesceInterval paces the reads from gateways under load, and so the steps; 0 disables pacing. Whatever its size,
+	// CoalesceInterval paces the reads from gateways while cores are scarce, and so the steps; 0 disables pacing. Whatever its size,
 	// a step costs a sync on every replica and a packet to each gateway in it
 	// (journal/guard-throughput.md).
 	CoalesceInterval time.Duration
@@ -136,7 +136,7 @@ func runNode(ctx context.Context, config Config, identity *identity, serve func(
 	if identity.ClusterID != "" {
 		n.startServing()
 	}
-	if n.gatewayLoop, err = eventloop.New(config.CoalesceInterval); err != nil {
+	if n.gatewayLoop, err = eventloop.NewAdaptive(config.CoalesceInterval); err != nil {
 		return errors.Join(err, listener.Close())
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.WithoutCancel(ctx))

@@ -12,6 +12,8 @@ import (
 const (
 	// DefaultCoalesceInterval is the default of Config.CoalesceInterval.
 	DefaultCoalesceInterval = 2 * time.Millisecond
+	// minStepDelay is the shortest delay of a step that is worth a sleep.
+	minStepDelay = 500 * time.Microsecond
 )
 
 // finishRound passes what a round has read from the gateways to the shard leaders, and sends the relayed frames.
@@ -37,6 +39,7 @@ func (l *shardLeadership) prepareSteps(prepared chan<- *shardhost.Step) {
 	defer close(prepared)
 	p := stepPreparer{shardLeadership: l, timer: time.NewTimer(0)}
 	defer p.timer.Stop()
+	stepInterval := min(shard.MinStepInterval, l.host.node.config.CoalesceInterval*3/4)
 	// When the receiver takes one step, the previous one is being encoded, and the one before that is finished.
 	var steps [3]shardhost.Step
 	for index := 0; p.waitForStep(); index = (index + 1) % len(steps) {
@@ -46,7 +49,7 @@ func (l *shardLeadership) prepareSteps(prepared chan<- *shardhost.Step) {
 		if len(next.Batch.Requests) > 0 {
 			next.Timer = shardhost.NewStageTimer(l.host.stageHistograms, next.OldestAt)
 			next.Timer.EndStage("inbox")
-			p.notBefore = time.Now().Add(min(shard.MinStepInterval, l.host.node.config.CoalesceInterval*3/4))
+			p.notBefore = time.Now().Add(l.host.node.gatewayLoop.ScaleInterval(stepInterval))
 		}
 		next.Batch.Now = l.host.node.Now()
 		next.Batch.Prepare(l.host.node.GetCatalog())
@@ -78,6 +81,8 @@ func (p *stepPreparer) waitForStep() bool {
 	case <-p.ctx.Done():
 	}
 	// A sleep can end a millisecond late. It comes last, so that a paced round needs none.
-	time.Sleep(time.Until(p.notBefore))
+	if delay := time.Until(p.notBefore); delay > minStepDelay {
+		time.Sleep(delay)
+	}
 	return p.ctx.Err() == nil
 }

@@ -31,6 +31,9 @@ func (m *Machine) needsHeartbeat(s *session, lead time.Duration) bool {
 	return s.open && m.now+lead-s.lastSentAt >= interval
 }
 
+// SetFlushInterval replaces Config.FlushInterval.
+func (m *Machine) SetFlushInterval(interval time.Duration) { m.config.FlushInterval = interval }
+
 // flushSessions sends every session's pending items together. The next flush
 // waits one interval for each guard that was written to, so the packet rate does
 // not grow with the shards. It also waits as long as any leader asks, so a leader's

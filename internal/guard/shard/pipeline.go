@@ -3,7 +3,7 @@ package shard
 import "time"
 
 const (
-	// MinStepInterval is the least time from a step with requests to the next step.
+	// MinStepInterval is the least time from a step with requests to the next step, while cores are scarce.
 	MinStepInterval = 1500 * time.Microsecond
 	// ReportInterval is the time between two reports to the control leader.
 	ReportInterval = 50 * time.Millisecond

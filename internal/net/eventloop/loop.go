@@ -22,7 +22,6 @@ import (
 const MaxInterval = 5 * time.Millisecond
 
 // DefaultMaxInterval is the usual argument of NewAdaptive.
-// It gives 1 ms up to a utilization of 25%, and 2 ms from 50%.
 const DefaultMaxInterval = 2 * time.Millisecond
 
 const (
@@ -68,11 +67,10 @@ func New(interval time.Duration) (*Loop, error) {
 	return &Loop{pacer: pacer{maxInterval: interval, interval: interval}, poller: poller, start: time.Now()}, nil
 }
 
-// NewAdaptive is New with an interval that grows from a quarter of maxInterval to all of it with
-// the utilization of the process's cores.
+// NewAdaptive is New with an interval that grows from 0 to maxInterval as cores become scarce.
 func NewAdaptive(maxInterval time.Duration) (*Loop, error) {
-	loop, err := New(time.Duration(float64(maxInterval) * minIntervalShare))
-	if err == nil {
+	loop, err := New(0)
+	if err == nil && maxInterval > 0 {
 		loop.pacer.maxInterval = maxInterval
 		loop.pacer.measureUtilization = new(utilizationMeter).measureUtilization
 	}
@@ -118,7 +116,7 @@ func (l *Loop) Run(ctx context.Context, finishRound func() time.Duration) {
 			return
 		}
 
-		switch isPaced := l.pacer.countRound(roundStart, len(events)); {
+		switch isPaced := l.pacer.countRound(roundStart, time.Since(roundStart), len(events)); {
 		case hasBacklog || l.skipsSleep || !isDrained || l.hasRescheduled():
 			runtime.Gosched()
 			events = l.poller.poll(events[:0], false)

@@ -1,6 +1,9 @@
 package eventloop
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 const (
 	// rateInterval is the time over which the event rate and the utilization are measured.
@@ -8,11 +11,9 @@ const (
 	rateInterval = 200 * time.Millisecond
 	// Pacing starts and stops at these average counts of events in one interval.
 	pacingStartEvents, pacingStopEvents = 2.0, 1.5
-	// minIntervalShare of maxInterval is the interval with idle cores. With a shorter one, the additional packets
-	// and wake-ups delay a request as much as the interval did (journal/request-path.md).
-	minIntervalShare = 0.5
-	// From fullIntervalUtilization of the cores, the interval is maxInterval.
-	fullIntervalUtilization = 0.5
+	// The interval is 0 up to a utilization of idleUtilization, and maxInterval from scarceUtilization
+	// (journal/pacing.md).
+	idleUtilization, scarceUtilization = 0.3, 0.6
 	// A sleep that ends more than normalLateness late shows that this thread waits for a core, which the mean
 	// utilization hides. The interval then grows by latenessFactor times the excess, up to maxIntervalFactor times.
 	normalLateness    = 100 * time.Microsecond
@@ -30,10 +31,13 @@ type pacer struct {
 	measureUtilization func() float64
 	utilization        float64
 	isPaced            bool
+	// sharedInterval is interval, for other goroutines.
+	sharedInterval atomic.Int64
 	// lateness is the moving average by which the sleeps end late.
 	lateness time.Duration
-	// eventCount counts from rateStart.
+	// eventCount and busyTime count from rateStart.
 	rateStart  time.Time
+	busyTime   time.Duration
 	eventCount int
 	// notBefore is the earliest start of the next round. It limits the mean rate of rounds that urgent input starts.
 	notBefore time.Time
@@ -41,27 +45,41 @@ type pacer struct {
 	followsUrgentInput bool
 }
 
-// countRound reports whether the events are frequent enough for pacing.
-func (p *pacer) countRound(roundStart time.Time, eventCount int) bool {
-	p.eventCount += max(eventCount, 1)
+// countRound reports whether the cores are scarce enough, and the events frequent enough, for pacing.
+func (p *pacer) countRound(roundStart time.Time, roundTime time.Duration, eventCount int) bool {
+	p.eventCount, p.busyTime = p.eventCount+max(eventCount, 1), p.busyTime+roundTime
 	if elapsed := roundStart.Sub(p.rateStart); elapsed >= rateInterval {
 		eventRate := float64(p.eventCount) / float64(elapsed)
-		if p.measureUtilization != nil && eventRate*float64(p.maxInterval) >= pacingStopEvents {
-			p.adaptInterval()
+		if p.measureUtilization != nil {
+			utilization := float64(p.busyTime) / float64(elapsed)
+			if eventRate*float64(p.maxInterval) >= pacingStopEvents {
+				utilization = max(utilization, p.measureUtilization())
+			}
+			p.adaptInterval(min(utilization, 1))
 		}
 		average := eventRate * float64(p.interval)
 		p.isPaced = average >= pacingStartEvents || p.isPaced && average >= pacingStopEvents
-		p.rateStart, p.eventCount = roundStart, 0
+		p.rateStart, p.eventCount, p.busyTime = roundStart, 0, 0
 	}
 	return p.isPaced
 }
 
-// adaptInterval trades latency for CPU time only as far as cores are scarce. A longer interval lowers the
-// utilization, so each measurement counts half, which damps that feedback.
-func (p *pacer) adaptInterval() {
-	p.utilization += (p.measureUtilization() - p.utilization) / 2
-	share := min(max(p.utilization/fullIntervalUtilization, minIntervalShare), 1)
+// adaptInterval trades latency for CPU time only as far as cores are scarce. utilization is that of the process's cores
+// or of the loop's own thread. A longer interval lowers it, so a decrease counts a quarter, which damps that feedback.
+func (p *pacer) adaptInterval(utilization float64) {
+	p.utilization = max(utilization, p.utilization+(utilization-p.utilization)/4)
+	share := min(max((p.utilization-idleUtilization)/(scarceUtilization-idleUtilization), 0), 1)
 	p.interval = time.Duration(float64(p.maxInterval) * share)
+	p.sharedInterval.Store(int64(p.interval))
+}
+
+// ScaleInterval returns the share of interval that the cores' scarcity justifies: none while they are idle.
+// It is for the owner's own batching, and any goroutine may call it.
+func (l *Loop) ScaleInterval(interval time.Duration) time.Duration {
+	if l.pacer.maxInterval == 0 {
+		return interval
+	}
+	return interval * time.Duration(l.pacer.sharedInterval.Load()) / l.pacer.maxInterval
 }
 
 // planRound returns the start of the next round if no urgent input arrives, and sets notBefore.

@@ -28,21 +28,25 @@ func TestRoundsFollowPeriodicUrgentInput(t *testing.T) {
 	}
 }
 
-func TestIntervalFollowsUtilization(t *testing.T) {
+func TestIntervalFollowsTheBusierOfTheCoresAndTheLoop(t *testing.T) {
 	var utilization float64
 	p := pacer{maxInterval: DefaultMaxInterval, measureUtilization: func() float64 { return utilization }}
 	now := time.Unix(1, 0)
 	for _, test := range []struct {
-		utilization float64
-		expected    time.Duration
-	}{{0.1, time.Millisecond}, {1, 2 * time.Millisecond}, {0.375, 1500 * time.Microsecond}, {0.2, time.Millisecond}} {
+		utilization         float64
+		roundTime, expected time.Duration
+		roundCount          int
+	}{
+		{0.1, 0, 0, 1}, {1, 0, 2 * time.Millisecond, 1}, {0.45, 0, time.Millisecond, 30}, {0.2, 0, 0, 30},
+		{0.1, rateInterval, 2 * time.Millisecond, 1},
+	} {
 		utilization = test.utilization
-		for range 10 {
+		for range test.roundCount {
 			now = now.Add(rateInterval)
-			p.countRound(now, 1000)
+			p.countRound(now, test.roundTime, 1000)
 		}
-		require.True(t, p.isPaced)
-		require.InEpsilon(t, test.expected, p.interval, 0.01)
+		require.Equal(t, test.expected > 0, p.isPaced)
+		require.InDelta(t, test.expected, p.interval, float64(10*time.Microsecond))
 	}
 }
 
@@ -60,6 +64,6 @@ func TestRareEventsAreNeitherPacedNorMeasured(t *testing.T) {
 	p := pacer{maxInterval: DefaultMaxInterval, interval: DefaultMaxInterval, rateStart: time.Unix(1, 0)}
 	p.measureUtilization = func() float64 { t.Error("an idle loop read /proc/stat"); return 1 }
 	for round := range 300 {
-		require.False(t, p.countRound(time.Unix(1, 0).Add(time.Duration(round)*10*time.Millisecond), 1))
+		require.False(t, p.countRound(time.Unix(1, 0).Add(time.Duration(round)*10*time.Millisecond), 0, 1))
 	}
 }
