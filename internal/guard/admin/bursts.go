@@ -26,7 +26,7 @@ func findWorstBurstLoad(model catalog.Model, plan *catalog.Plan) (worst burstLoa
 	for _, contract := range plan.Contracts {
 		if contract.Model == model.ID {
 			contracts = append(contracts, contract)
-			floorSum += float64(contract.FloorRPS)
+			floorSum += float64(model.EstimateRPS(contract.GetFloor()))
 		}
 	}
 	slices.SortFunc(contracts, func(a, b catalog.Contract) int { return cmp.Compare(a.Deadline, b.Deadline) })
@@ -35,7 +35,7 @@ func findWorstBurstLoad(model catalog.Model, plan *catalog.Plan) (worst burstLoa
 	var interval time.Duration
 	for _, contract := range contracts {
 		dueCount += dueRPS*(contract.Deadline-interval).Seconds() + float64(contract.Burst)
-		dueRPS, interval = dueRPS+float64(contract.FloorRPS), contract.Deadline
+		dueRPS, interval = dueRPS+float64(model.EstimateRPS(contract.GetFloor())), contract.Deadline
 		load := burstLoad{interval, int64(dueCount), int64(float64(model.LiveSlots) + capacityRPS*interval.Seconds())}
 		if load.getExcess() > worst.getExcess() {
 			worst = load
@@ -46,13 +46,14 @@ func findWorstBurstLoad(model catalog.Model, plan *catalog.Plan) (worst burstLoa
 
 // checkBursts refuses a change that creates or raises an excess. In a shortfall the model's usual capacity is unknown.
 func checkBursts(before, after *catalog.Catalog) error {
-	floorSums := catalog.SumFloors(after.Plans.GetLatest().Contracts)
+	previous, peak := control.BuildPeakPlan(before, catalog.NoWindow), control.BuildPeakPlan(after, catalog.NoWindow)
+	floorSums := catalog.SumFloors(peak.Contracts)
 	for _, model := range after.Models {
 		if !floorSums[model.ID].Fits(model.GetCapacity()) {
 			continue
 		}
-		load := findWorstBurstLoad(model, after.Plans.GetLatest())
-		if load.getExcess() > findWorstBurstLoad(model, before.Plans.GetLatest()).getExcess() {
+		load := findWorstBurstLoad(model, peak)
+		if load.getExcess() > findWorstBurstLoad(model, previous).getExcess() {
 			return fmt.Errorf("model %q: if all contracts burst at once, %d conforming requests can be due within %d ms, "+
 				"and at most %d can start; set a lower burst or a longer deadline_ms, or add workers",
 				model.Name, load.dueCount, load.interval.Milliseconds(), load.startCount)

@@ -60,7 +60,7 @@ func listMemoryShortages(state *catalog.Catalog, gateways []guard.GatewayContact
 			continue
 		}
 		checked[gateway.Memory] = true
-		for tenant, granted := range allowance.Compute(state.Plans.GetLatest(), gateway.Memory) {
+		for tenant, granted := range allowance.Compute(&catalog.Plan{Contracts: state.ListContracts()}, gateway.Memory) {
 			if !granted.Fits() {
 				byTenant[tenant] = memoryShortage{state.GetTenant(tenant), gateway.Name, granted}
 			}
@@ -82,7 +82,7 @@ func checkGatewayMemory(before, after *catalog.Catalog, gateways []guard.Gateway
 	}
 	for _, shortage := range listMemoryShortages(after, gateways) {
 		if shortage.DemandBytes > previousDemands[shortage.tenant.ID] {
-			return fmt.Errorf("tenant %q: %s; set a lower floor_bytes_per_second, max_request_bytes or floor_rps, "+
+			return fmt.Errorf("tenant %q: %s; set a lower floor_bytes_per_second, max_request_bytes, floor_rps or max_concurrency, "+
 				"or give the gateways more memory or --in-floor-bytes", shortage.tenant.Name, shortage)
 		}
 	}

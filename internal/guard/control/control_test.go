@@ -16,7 +16,7 @@ import (
 	"github.com/floorguard/floorguard/internal/worker/core"
 )
 
-// cluster is a control group with workers of 100 requests/s each.
+// cluster is a control group with workers of 100 requests/s, or 5,000 tokens/s, each.
 type cluster struct {
 	t        *testing.T
 	catalog  *catalog.Catalog
@@ -53,7 +53,8 @@ func (c *cluster) step(command control.Command) error {
 	for index, alive := range c.alive {
 		if name := "w" + strconv.Itoa(index); alive {
 			heartbeat := protocol.Heartbeat{Incarnation: protocol.Incarnation(index + 1), Register: true,
-				Registration: protocol.Registration{Name: name, Model: "sim", Address: name, Slots: 8, CapacityRPS: 100}}
+				Registration: protocol.Registration{Name: name, Model: "sim", Address: name, Slots: 8, CapacityRPS: 100,
+					CapacityTokens: 5000}}
 			if c.zones != nil {
 				heartbeat.Registration.Zone = c.zones[index]
 			}

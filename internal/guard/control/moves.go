@@ -20,8 +20,6 @@ import (
 const (
 	// PrepareTimeout is the time after which a move whose target has not answered is cancelled.
 	PrepareTimeout = 5 * time.Second
-	// minHandoverTime is the least time for which a former owner passes on a balance, and so an idle tenant's debt.
-	minHandoverTime = 10 * time.Minute
 	// MaxOwners limits the owners of all moved tenants, which each Plans record of a shard lists.
 	MaxOwners = 10_000
 )
@@ -106,7 +104,8 @@ func (l *Leader) advanceMove(change *catalog.Change, moving *catalog.Ownership) 
 			return contract.Tenant == moving.Tenant && contract.MaxConcurrency != 0
 		}
 		if slices.ContainsFunc(l.catalog.ListContracts(), isLimited) { // The source's open tickets count until they end.
-			source.LastWindow = seal.LastWindow.Start().Add(max(l.catalog.Settings.RequestTimeout, minHandoverTime)).Window() + 1
+			handoverTime := max(l.catalog.Settings.RequestTimeout, catalog.MinHandoverTime)
+			source.LastWindow = seal.LastWindow.Start().Add(handoverTime).Window() + 1
 		}
 		// The target's ledger answers for its own earlier period.
 		active := *target

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -11,6 +12,9 @@ import (
 
 // NoWindow is the window of a request that uses no floor, such as a lookup.
 const NoWindow protocol.Window = math.MaxInt64
+
+// MinHandoverTime is the least time for which a former owner passes on a balance, and so an idle tenant's debt.
+const MinHandoverTime = 10 * time.Minute
 
 // MovingShard stands for both shards of the tenant that is moving, in the arithmetic of reservations.
 const MovingShard protocol.ShardID = math.MaxUint16

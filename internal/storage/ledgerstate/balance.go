@@ -1,6 +1,8 @@
 package ledgerstate
 
 import (
+	"slices"
+
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
@@ -20,13 +22,54 @@ type Balance struct {
 	windows [WindowCount]WindowCosts
 	// LastWindow is the last one whose Carry is computed.
 	LastWindow protocol.Window
-	// Version rises with each decision, to at least its time. InheritedVersion is that of the former owner's balance
-	// from which the windows were copied.
-	Version, InheritedVersion protocol.Time
-	// Settled sums what outcomes on this shard have charged, and Inherited what those on former owners have.
-	Settled, Inherited int64
-	// SettledAt is the window of the last of those outcomes.
-	SettledAt protocol.Window
+	// Version rises with each decision, to at least its time.
+	Version protocol.Time
+	// Settled is of the outcomes on the shard that has the Balance.
+	Settled Settlements
+	// inherited has those of other shards that the windows include. It is replaced, never modified.
+	inherited []Settlements
+}
+
+// Settlements sums what the outcomes on one shard have charged to a token floor, beyond their estimates.
+type Settlements struct {
+	// Shard is not set in Balance.Settled, except in a Handover.
+	Shard protocol.ShardID
+	Count uint64
+	Cost  int64
+	// LastWindow is that of the last outcome.
+	LastWindow protocol.Window
+}
+
+// Code implements codec.Codable.
+func (s *Settlements) Code(c *codec.Coder) {
+	codec.Uint(c, &s.Shard)
+	codec.Uint(c, &s.Count)
+	codec.Int(c, &s.Cost)
+	codec.Int(c, &s.LastWindow)
+}
+
+// Merge combines b, the balance of shard, with that of a former owner. It keeps the windows of the later decision, and
+// returns the settlements that those lack, each with only the missing Cost.
+func (b *Balance) Merge(shard protocol.ShardID, former *Balance) (missing []Settlements) {
+	own := b.Settled
+	known, others := append(slices.Clone(b.inherited), own), append(slices.Clone(former.inherited), former.Settled)
+	known[len(known)-1].Shard = shard
+	if former.Version > b.Version || b.Version == 0 {
+		*b, known, others = *former, others, known
+	}
+	for _, other := range others {
+		index := slices.IndexFunc(known, func(included Settlements) bool { return included.Shard == other.Shard })
+		if index < 0 {
+			index, known = len(known), append(known, Settlements{Shard: other.Shard})
+		}
+		if other.Count > known[index].Count {
+			missing = append(missing, Settlements{Cost: other.Cost - known[index].Cost, LastWindow: other.LastWindow})
+			known[index] = other
+		}
+	}
+	b.Settled = own
+	b.inherited = slices.DeleteFunc(known, func(included Settlements) bool { return included.Shard == shard })
+	return missing
 }
 
 // GetWindow returns the costs of window. It discards those of the window WindowCount before it.
@@ -51,10 +94,8 @@ func (b *Balance) Code(c *codec.Coder) {
 		codec.Delta(c, &costs.Offered, costs.Assured)
 	}
 	codec.Int(c, &b.Version)
-	codec.Delta(c, &b.InheritedVersion, b.Version)
-	codec.Int(c, &b.Settled)
-	codec.Int(c, &b.Inherited)
-	codec.Delta(c, &b.SettledAt, b.LastWindow)
+	b.Settled.Code(c)
+	codec.Slice(c, &b.inherited)
 }
 
 // Handover is what a tenant's former owners know of one contract, beyond the counts in a protocol.Redirect.

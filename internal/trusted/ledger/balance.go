@@ -38,42 +38,46 @@ func (l *Ledger) chargeBalance(account uint32, balance *Balance, window protocol
 	balance.LastWindow = last
 }
 
-// getBalance returns an account's present balance, with what a redirect says of the tenant's former owners. Their
-// balance replaces an older one. Each later redirect brings what their outcomes have charged since.
+// getBalance returns an account's present balance, merged with what a redirect says of the tenant's former owners.
 func (l *Ledger) getBalance(account uint32, contract *catalog.Contract, redirect *protocol.Redirect) Balance {
-	balance, former := l.GetAccounts()[account].Balance, ledgerstate.DecodeHandover(redirect).Balance
-	total, now := former.Settled+former.Inherited, l.Time.Window()
-	if former.LastWindow != 0 && (former.Version > balance.Version || balance.Version == 0) {
-		balance = former
-		balance.InheritedVersion, balance.Settled, balance.Inherited = former.Version, 0, total
+	balance, now := l.GetAccounts()[account].Balance, l.Time.Window()
+	var missing []ledgerstate.Settlements
+	if former := ledgerstate.DecodeHandover(redirect).Balance; former.LastWindow != 0 {
+		missing = balance.Merge(l.Shard, &former)
 	}
 	l.chargeBalance(account, &balance, min(balance.LastWindow, now), 0, 0)
-	if former.Version == balance.InheritedVersion && total > balance.Inherited {
-		_, reserved, burst := contract.GetCostLimits()
-		rest := total - balance.Inherited
-		if balance.GetWindow(now).Carry+reserved > burst { // An idle tenant's gains since the outcome have paid for it.
-			rest = max(rest-reserved*min(max(int64(now-former.SettledAt-1), 0), maxGainWindows), 0)
+	_, reserved, burst := contract.GetCostLimits()
+	for _, settled := range missing {
+		idleCount := int64(now - settled.LastWindow - 1)
+		if idleCount > 0 && balance.GetWindow(now).Carry+reserved > burst { // The gains since then have paid for it.
+			settled.Cost = max(settled.Cost-reserved*min(idleCount, maxGainWindows), 0)
 		}
-		balance.Inherited, balance.SettledAt = total, max(balance.SettledAt, former.SettledAt)
-		l.chargeBalance(account, &balance, now, rest, rest)
+		if settled.LastWindow >= l.Time.Add(-catalog.MinHandoverTime).Window() {
+			l.chargeRest(account, &balance, settled.Cost)
+		}
 	}
 	return balance
 }
 
-// settleTicket charges the rest of a billed ticket. A refund goes to the last window, so no balance rises before that.
-func (l *Ledger) settleTicket(ticket *Ticket, outcome *protocol.Outcome) {
+// chargeRest charges the present window. A refund goes to the last one, so that no balance rises before that.
+func (l *Ledger) chargeRest(account uint32, balance *Balance, rest int64) {
 	window := l.Time.Window()
-	contract := l.GetContract(ticket.Account, window)
+	if rest < 0 {
+		window = l.getLastWindow()
+	}
+	l.chargeBalance(account, balance, window, rest, rest)
+}
+
+// settleTicket charges what a billed ticket costs beyond its estimate.
+func (l *Ledger) settleTicket(ticket *Ticket, outcome *protocol.Outcome) {
+	contract := l.GetContract(ticket.Account, l.Time.Window())
 	if contract == nil || !contract.IsTokenFloor() {
 		return
 	}
 	balance := l.getBalance(ticket.Account, contract, new(protocol.Redirect))
-	rest := contract.Weights.GetCost(outcome) - ticket.Estimate
-	balance.Settled, balance.SettledAt = balance.Settled+rest, window
-	if rest < 0 {
-		window = l.getLastWindow()
-	}
-	l.chargeBalance(ticket.Account, &balance, window, rest, rest)
+	rest, settled := contract.Weights.GetCost(outcome)-ticket.Estimate, &balance.Settled
+	settled.Count, settled.Cost, settled.LastWindow = settled.Count+1, settled.Cost+rest, l.Time.Window()
+	l.chargeRest(ticket.Account, &balance, rest)
 	l.GetAccounts()[ticket.Account].Balance = balance
 }
 

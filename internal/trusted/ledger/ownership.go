@@ -57,6 +57,7 @@ func (l *Ledger) NewRedirect(attempt *protocol.Attempt, next *catalog.Owner) pro
 			handover.OpenCounts = append(handover.OpenCounts, open)
 			if contract.IsTokenFloor() {
 				handover.Balance = l.getBalance(account, contract, &attempt.Redirect)
+				handover.Balance.Settled.Shard = l.Shard
 			}
 			redirect.Handover = handover.Encode()
 		}
