@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -29,7 +30,11 @@ const (
 )
 
 // startBackend serves the workload's responses, at little cost of its own.
-func startBackend(w *workload) *httptest.Server {
+func startBackend(ctx context.Context, w *workload) *httptest.Server {
+	var engines []engine
+	for start := time.Now(); len(engines) == 0 || len(engines) < engineCount && !w.isBatched; {
+		engines = append(engines, startEngine(ctx, start.Add(time.Duration(len(engines))*tokenInterval/engineCount)))
+	}
 	vector := `{"object":"embedding","index":0,"embedding":[` + strings.Repeat("-0.012345678,", 1535) + `0.5]}`
 	embeddings := fmt.Appendf(nil, `{%s,"object":"list","data":[%s],`+usage+`}`,
 		identity, strings.Repeat(vector+",", w.embeddingsBytes/len(vector))+vector, 50, 0)
@@ -40,11 +45,12 @@ func startBackend(w *workload) *httptest.Server {
 		writeUnary(writer, embeddings)
 	})
 	mux.HandleFunc("POST /v1/chat/completions", func(writer http.ResponseWriter, request *http.Request) {
-		body, _ := io.ReadAll(request.Body) // A failure is the client's to report.
+		body := make([]byte, max(request.ContentLength, 0))
+		_, _ = io.ReadFull(request.Body, body) // A failure is the client's to report.
 		fields := gjson.ParseBytes(body)
 		tokenCount := int(fields.Get("max_tokens").Int())
 		if fields.Get("stream").Bool() {
-			writeStream(writer, request, tokenCount, w.isBatched, fields.Get("stream_options"))
+			engines[rand.N(len(engines))].writeStream(ctx, writer, tokenCount, fields.Get("stream_options"))
 		} else {
 			writeUnary(writer, fmt.Appendf(nil, unaryBody, strings.Repeat("word ", tokenCount), 50+tokenCount, tokenCount))
 		}
@@ -59,52 +65,16 @@ func writeUnary(writer http.ResponseWriter, body []byte) {
 	_, _ = writer.Write(body)
 }
 
-func writeStream(
-	writer http.ResponseWriter,
-	request *http.Request,
-	tokenCount int,
-	isBatched bool,
-	options gjson.Result,
-) {
-	writer.Header().Set("Content-Type", "text/event-stream")
-	next := time.Now().Truncate(tokenInterval)
-	if !isBatched {
-		next = next.Add(rand.N(tokenInterval))
-	}
-	hasEventUsage := options.Get("continuous_usage_stats").Bool()
-	var event []byte
-	for count := 1; count <= tokenCount && request.Context().Err() == nil; count++ {
-		next = next.Add(tokenInterval)
-		time.Sleep(time.Until(next))
-		finishReason := "null"
-		if count == tokenCount {
-			finishReason = `"length"`
+// parseTokenTimes appends the time at which the backend wrote each token in whole lines, and returns the rest of text.
+func parseTokenTimes(sentTimes []time.Time, text []byte) (_ []time.Time, rest []byte) {
+	for end := bytes.IndexByte(text, '\n'); end >= 0; end = bytes.IndexByte(text, '\n') {
+		_, token, _ := bytes.Cut(text[:end], []byte(tokenPrefix))
+		if digits, _, _ := bytes.Cut(token, []byte{'"'}); len(digits) > 0 {
+			if microseconds, err := strconv.ParseInt(string(digits), 10, 64); err == nil {
+				sentTimes = append(sentTimes, time.UnixMicro(microseconds))
+			}
 		}
-		event = fmt.Appendf(
-			event[:0],
-			eventHead+`{"index":0,"delta":{`+tokenPrefix+`%d"},"logprobs":null,"finish_reason":%s}]`,
-			time.Now().UnixMicro(),
-			finishReason,
-		)
-		if hasEventUsage {
-			event = fmt.Appendf(event, ","+usage, 50+count, count)
-		}
-		_, _ = writer.Write(append(event, "}\n\n"...))
-		writer.(http.Flusher).Flush()
+		text = text[end+1:]
 	}
-	if options.Get("include_usage").Bool() {
-		_, _ = fmt.Fprintf(writer, eventHead+"],"+usage+"}\n\n", 50+tokenCount, tokenCount)
-	}
-	_, _ = io.WriteString(writer, "data: [DONE]\n\n")
-}
-
-// parseTokenTime returns the time at which the backend wrote the token in line, if it has one.
-func parseTokenTime(line []byte) (sentAt time.Time, isToken bool) {
-	_, rest, _ := bytes.Cut(line, []byte(tokenPrefix))
-	digits, _, _ := bytes.Cut(rest, []byte{'"'})
-	if len(digits) == 0 {
-		return sentAt, false
-	}
-	microseconds, err := strconv.ParseInt(string(digits), 10, 64)
-	return time.UnixMicro(microseconds), err == nil
+	return sentTimes, text
 }

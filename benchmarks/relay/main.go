@@ -1,5 +1,5 @@
-// Command relay measures the CPU time of a gateway and a worker with --backend, and of two nginx
-// hops, on the same requests.
+// Command relay measures the CPU time of a gateway and a worker with --backend, and of nginx and HAProxy, on the same
+// requests.
 package main
 
 import (
@@ -9,6 +9,7 @@ import (
 	"log"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -17,20 +18,12 @@ import (
 	"github.com/spf13/pflag"
 )
 
-// nginxName stands for the two nginx hops in --systems.
-const nginxName = "nginx"
-
 type options struct {
 	systems, workloads []string
+	streamCounts       []int
+	client, frontCPUs  string
 	roundCount         int
 	warmUp, duration   time.Duration
-}
-
-// system is a running chain of two hops in front of the backend.
-type system struct {
-	url, apiKey         string
-	frontPIDs, backPIDs []int
-	stop                func() error
 }
 
 func main() {
@@ -42,14 +35,20 @@ func main() {
 	pflag.StringSliceVar(
 		&o.systems,
 		"systems",
-		[]string{nginxName, "bin/floorguard"},
-		"nginx, and paths of floorguard binaries",
+		[]string{"nginx", "haproxy", "bin/floorguard"},
+		"nginx, haproxy, and paths of floorguard binaries",
 	)
 	pflag.StringSliceVar(&o.workloads, "workloads", names, "the workloads to run")
 	pflag.IntVar(&o.roundCount, "rounds", 3, "how often the systems alternate")
 	pflag.DurationVar(&o.warmUp, "warm-up", 2*time.Second, "the time before each measurement")
 	pflag.DurationVar(&o.duration, "duration", 5*time.Second, "the time of each measurement")
+	pflag.IntSliceVar(&o.streamCounts, "streams", []int{1000, 2000, 4000}, "the open streams of the capacity workload")
+	pflag.StringVar(&o.client, "client", clientPlain, "the clients' protocol: http1, tls (HTTP/1.1) or http2 (with TLS)")
+	pflag.StringVar(&o.frontCPUs, "front-cpus", "", "the taskset list of the hop that faces the clients")
 	pflag.Parse()
+	if !slices.Contains([]string{clientPlain, clientTLS, clientHTTP2}, o.client) {
+		log.Fatalf("--client is %q, expected http1, tls or http2", o.client)
+	}
 	for _, name := range o.workloads {
 		if !slices.Contains(names, name) {
 			log.Fatalf("--workloads has %q, expected any of %s", name, strings.Join(names, ", "))
@@ -68,13 +67,17 @@ func runRounds(ctx context.Context, o *options) error {
 		if !slices.Contains(o.workloads, w.name) {
 			continue
 		}
-		for range o.roundCount {
+		connectionCounts := []int{w.connectionCount}
+		if w.isCapacity {
+			connectionCounts = o.streamCounts
+		}
+		for _, w.connectionCount = range slices.Repeat(connectionCounts, o.roundCount) {
 			for _, name := range o.systems {
 				result, err := measureSystem(ctx, o, &w, name)
 				if err != nil {
 					return fmt.Errorf("%s through %s: %w", w.name, name, err)
 				}
-				fmt.Printf("%-14s %-16s %s\n", w.name, name, result)
+				fmt.Printf("%-14s %-16s %s\n", w.name, filepath.Base(name), result)
 			}
 		}
 	}
@@ -87,17 +90,31 @@ func measureSystem(ctx context.Context, o *options, w *workload, name string) (r
 		return "", err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
-	backend := startBackend(w)
+	ctx, cancel := context.WithCancel(ctx)
+	backend := startBackend(ctx, w)
 	defer backend.Close()
-	var s system
-	if name == nginxName {
-		s, err = startNginx(ctx, directory, backend.URL, max(w.nginxProcessCount, 1))
+	defer cancel()
+	s := system{directory: directory}
+	if o.client != clientPlain {
+		s.certificatePath = filepath.Join(directory, "certificate.pem")
+		if s.roots, err = writeCertificate(s.certificatePath); err != nil {
+			return "", err
+		}
+	}
+	if newCommand := proxies[name]; newCommand != nil {
+		err = s.startProxies(ctx, newCommand, backend.Listener.Addr().String(), w)
 	} else {
-		s, err = startFloorguard(ctx, directory, name, backend.URL, w)
+		err = s.startFloorguard(ctx, name, backend.URL, w)
 	}
 	if err != nil {
 		return "", err
 	}
 	defer func() { err = errors.Join(err, s.stop()) }()
+	if err := s.pinFrontHop(o.frontCPUs); err != nil {
+		return "", err
+	}
+	if w.isCapacity {
+		return runCapacityLoad(ctx, o, w, &s)
+	}
 	return runLoad(ctx, o, w, &s)
 }

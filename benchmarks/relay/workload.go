@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -26,9 +25,11 @@ const (
 	unaryTokens  = 16
 )
 
-// workload is a closed loop of equal requests.
+// workload is a closed loop of equal requests, unless isCapacity.
 type workload struct {
-	name            string
+	name string
+	// isCapacity selects runCapacityLoad, for each of --streams. It measures the front hop, so a proxy has no second.
+	isCapacity      bool
 	connectionCount int
 	isStream        bool
 	// isBatched writes the tokens of all streams together, as one engine's forward pass does.
@@ -36,17 +37,18 @@ type workload struct {
 	isBatched bool
 	// promptBytes is the size of the prompt. embeddingsBytes, unless 0, is that of a response of embeddings.
 	promptBytes, embeddingsBytes int
-	// nginxProcessCount is set if one process for each hop cannot carry the load. It is the least count that can.
-	nginxProcessCount int
+	// proxyProcessCount is set if one process for each hop cannot carry the load. It is the least count that can.
+	proxyProcessCount int
 }
 
 var workloads = []workload{
 	{name: "unary", connectionCount: 1000, promptBytes: 225},
 	{name: "unary-light", connectionCount: 16, promptBytes: 225},
-	{name: "stream", connectionCount: 2000, nginxProcessCount: 2, isStream: true, promptBytes: 225},
+	{name: "stream", connectionCount: 2000, proxyProcessCount: 2, isStream: true, promptBytes: 225},
 	{name: "stream-light", connectionCount: 32, isStream: true, isBatched: true, promptBytes: 225},
 	{name: "large-request", connectionCount: 8, promptBytes: 1_000_000},
 	{name: "large-response", connectionCount: 2, promptBytes: 225, embeddingsBytes: 10_000_000},
+	{name: "capacity", isCapacity: true},
 }
 
 func (w *workload) buildRequest() (path, body string) {
@@ -58,13 +60,13 @@ func (w *workload) buildRequest() (path, body string) {
 	if w.isStream {
 		tokenCount = streamTokens
 	}
-	return "/v1/chat/completions", fmt.Sprintf(
-		`{"model":%q,"max_tokens":%d,"stream":%t,"messages":[{"role":"user","content":%q}]}`,
-		model,
-		tokenCount,
-		w.isStream,
-		prompt,
-	)
+	return "/v1/chat/completions", formatChat(tokenCount, w.isStream, prompt)
+}
+
+// formatChat takes a prompt that needs no escapes.
+func formatChat(tokenCount int, isStream bool, prompt string) string {
+	return fmt.Sprintf(`{"model":%q,"max_tokens":%d,"stream":%t,"messages":[{"role":"user","content":"`,
+		model, tokenCount, isStream) + prompt + `"}]}`
 }
 
 // load is the clients of one measurement.
@@ -85,7 +87,7 @@ func runLoad(ctx context.Context, o *options, w *workload, s *system) (string, e
 	l := &load{
 		workload: w,
 		system:   s,
-		client:   &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: w.connectionCount}},
+		client:   newClient(o, s, w.connectionCount),
 	}
 	defer l.client.CloseIdleConnections()
 	ctx, cancel := context.WithCancel(ctx)
@@ -140,67 +142,33 @@ func (l *load) takeSample() (s sample, err error) {
 	l.latencies = measure.Histogram{}
 	l.mutex.Unlock()
 	s.unitCount = l.unitCount.Load()
-	s.frontCPU, err = measure.ReadCPUTime(l.system.frontPIDs...)
-	if err == nil {
-		s.backCPU, err = measure.ReadCPUTime(l.system.backPIDs...)
-	}
+	s.frontCPU, s.backCPU, err = l.system.readCPUTimes()
 	return s, err
 }
 
-func (l *load) addLatency(start time.Time) {
+func (l *load) countUnits(startTimes []time.Time) {
+	l.unitCount.Add(int64(len(startTimes)))
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.latencies.Add(time.Since(start))
+	for _, start := range startTimes {
+		l.latencies.Add(time.Since(start))
+	}
 }
 
 func (l *load) sendRequest(ctx context.Context, path, body string, buffer []byte) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, l.system.url+path, strings.NewReader(body))
-	if err != nil {
-		return err
-	}
-	request.Header.Set("Authorization", "Bearer "+l.system.apiKey)
-	request.Header.Set("Idempotency-Key", uuid.NewString())
-	request.Header.Set("Content-Type", "application/json")
 	start := time.Now()
-	response, err := l.client.Do(request)
+	response, err := l.system.sendPost(ctx, l.client, path, body, uuid.NewString())
 	if err != nil {
 		return err
 	}
-	defer func() { _ = response.Body.Close() }()
-	if response.StatusCode != http.StatusOK {
-		text, _ := io.ReadAll(response.Body) // A part still describes the failure.
-		return fmt.Errorf("status %d: %s", response.StatusCode, text)
-	}
+	defer func() { _ = response.Close() }()
 	if l.workload.isStream {
-		return l.readStream(response.Body, buffer)
+		return readStream(response, buffer, streamTokens, l.countUnits)
 	}
-	byteCount, err := io.Copy(io.Discard, response.Body)
+	byteCount, err := io.Copy(io.Discard, response)
 	if err == nil && byteCount < int64(l.workload.embeddingsBytes) {
 		err = fmt.Errorf("the response has %d bytes, expected %d", byteCount, l.workload.embeddingsBytes)
 	}
-	l.unitCount.Add(1)
-	l.addLatency(start)
+	l.countUnits([]time.Time{start})
 	return err
-}
-
-func (l *load) readStream(stream io.Reader, buffer []byte) error {
-	var tokenCount, pendingBytes int
-	for {
-		count, err := stream.Read(buffer[pendingBytes:])
-		rest := buffer[:pendingBytes+count]
-		for end := bytes.IndexByte(rest, '\n'); end >= 0; end = bytes.IndexByte(rest, '\n') {
-			if sentAt, isToken := parseTokenTime(rest[:end]); isToken {
-				tokenCount++
-				l.unitCount.Add(1)
-				l.addLatency(sentAt)
-			}
-			rest = rest[end+1:]
-		}
-		pendingBytes = copy(buffer, rest)
-		if err == io.EOF && tokenCount == streamTokens {
-			return nil
-		} else if err != nil {
-			return fmt.Errorf("a stream ended after %d of %d tokens: %w", tokenCount, streamTokens, err)
-		}
-	}
 }
