@@ -94,7 +94,8 @@ func measureSystem(ctx context.Context, o *options, w *workload, name string) (r
 	backend := startBackend(ctx, w)
 	defer backend.Close()
 	defer cancel()
-	s := system{directory: directory}
+	s := system{directory: directory, frontCPUs: o.frontCPUs}
+	defer func() { err = errors.Join(err, s.stop()) }()
 	if o.client != clientPlain {
 		s.certificatePath = filepath.Join(directory, "certificate.pem")
 		if s.roots, err = writeCertificate(s.certificatePath); err != nil {
@@ -107,10 +108,6 @@ func measureSystem(ctx context.Context, o *options, w *workload, name string) (r
 		err = s.startFloorguard(ctx, name, backend.URL, w)
 	}
 	if err != nil {
-		return "", err
-	}
-	defer func() { err = errors.Join(err, s.stop()) }()
-	if err := s.pinFrontHop(o.frontCPUs); err != nil {
 		return "", err
 	}
 	if w.isCapacity {

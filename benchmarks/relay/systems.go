@@ -9,8 +9,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/floorguard/floorguard/benchmarks/internal/measure"
@@ -29,13 +29,14 @@ const (
 
 // system is a running chain of hops in front of the backend.
 type system struct {
-	directory string
+	directory, frontCPUs string
 	// certificatePath and roots are set if the front hop has TLS.
 	certificatePath     string
 	roots               *x509.CertPool
 	address, apiKey     string
 	frontPIDs, backPIDs []int
-	stop                func() error
+	processes           []*exec.Cmd
+	cluster             *devcluster.Cluster // nil for a proxy
 }
 
 func (s *system) readCPUTimes() (front, back time.Duration, err error) {
@@ -44,17 +45,33 @@ func (s *system) readCPUTimes() (front, back time.Duration, err error) {
 	return front, back, errors.Join(frontErr, backErr)
 }
 
-// pinFrontHop does nothing if cpus is empty. Go adapts GOMAXPROCS within a second.
-func (s *system) pinFrontHop(cpus string) error {
-	for _, pid := range s.frontPIDs {
-		if cpus == "" {
-			break
-		}
-		if output, err := exec.Command("taskset", "-a", "-p", "-c", cpus, strconv.Itoa(pid)).CombinedOutput(); err != nil {
-			return fmt.Errorf("--front-cpus %s: %w: %s", cpus, err, output)
-		}
+// startProcess starts a process of the front hop or of the back hop, which stop ends.
+func (s *system) startProcess(argv []string, isFront bool) error {
+	pids := &s.backPIDs
+	if isFront {
+		pids = &s.frontPIDs
 	}
+	if isFront && s.frontCPUs != "" {
+		argv = append([]string{"taskset", "-c", s.frontCPUs}, argv...)
+	}
+	command := exec.Command(argv[0], argv[1:]...)
+	command.Stderr = os.Stderr
+	if err := command.Start(); err != nil {
+		return err
+	}
+	s.processes, *pids = append(s.processes, command), append(*pids, command.Process.Pid)
 	return nil
+}
+
+func (s *system) stop() (err error) {
+	if s.cluster != nil {
+		err = s.cluster.Stop()
+	}
+	for _, process := range s.processes {
+		err = errors.Join(err, process.Process.Kill())
+		_ = process.Wait() // It reports the signal.
+	}
+	return err
 }
 
 // nginxConfig takes the upstream's address, the own one and the end of its listen directive.
@@ -95,59 +112,51 @@ listen relay
 type proxyHop struct{ directory, upstream, address, certificatePath string }
 
 // proxyCommand returns the configuration and the command of a hop, whose configuration is at path.
-type proxyCommand func(hop proxyHop, path string) (config string, command *exec.Cmd)
+type proxyCommand func(hop proxyHop, path string) (config string, argv []string)
 
 var proxies = map[string]proxyCommand{
-	"nginx": func(hop proxyHop, path string) (string, *exec.Cmd) {
+	"nginx": func(hop proxyHop, path string) (string, []string) {
 		var listenOptions string
 		if hop.certificatePath != "" {
 			listenOptions = fmt.Sprintf("ssl http2; ssl_protocols TLSv1.3; ssl_certificate %s; ssl_certificate_key %[1]s",
 				hop.certificatePath)
 		}
 		return fmt.Sprintf(nginxConfig, hop.upstream, hop.address, listenOptions),
-			exec.Command("nginx", "-p", hop.directory, "-e", "stderr", "-c", path)
+			[]string{"nginx", "-p", hop.directory, "-e", "stderr", "-c", path}
 	},
-	"haproxy": func(hop proxyHop, path string) (string, *exec.Cmd) {
+	"haproxy": func(hop proxyHop, path string) (string, []string) {
 		var bindOptions string
 		if hop.certificatePath != "" {
 			bindOptions = "ssl alpn h2,http/1.1 crt " + hop.certificatePath
 		}
-		return fmt.Sprintf(haproxyConfig, hop.upstream, hop.address, bindOptions), exec.Command("haproxy", "-db", "-f", path)
+		return fmt.Sprintf(haproxyConfig, hop.upstream, hop.address, bindOptions), []string{"haproxy", "-db", "-f", path}
 	},
 }
 
-func (s *system) startProxies(ctx context.Context, newCommand proxyCommand, upstream string, w *workload) error {
-	var processes []*exec.Cmd
-	s.stop = func() (err error) {
-		for _, process := range processes {
-			err = errors.Join(err, process.Process.Kill())
-			_ = process.Wait() // It reports the signal.
+func (s *system) startProxies(ctx context.Context, newCommand proxyCommand, upstream string, w *workload) (err error) {
+	for _, isFront := range []bool{false, true} {
+		if w.isCapacity && !isFront {
+			continue
 		}
-		return err
-	}
-	hops := []*[]int{&s.backPIDs, &s.frontPIDs}
-	if w.isCapacity {
-		hops = hops[1:]
-	}
-	for _, pids := range hops {
-		address, err := findFreeAddress()
-		hop := proxyHop{upstream: upstream, address: address}
-		if pids == &s.frontPIDs {
+		hop := proxyHop{upstream: upstream}
+		if hop.address, err = findFreeAddress(); isFront {
 			hop.certificatePath = s.certificatePath
 		}
-		for len(*pids) < max(w.proxyProcessCount, 1) && err == nil {
-			hop.directory = filepath.Join(s.directory, strconv.Itoa(len(processes)))
-			var process *exec.Cmd
-			if process, err = startProxy(newCommand, hop); err == nil {
-				processes = append(processes, process)
-				*pids = append(*pids, process.Process.Pid)
-				err = waitForListener(ctx, address)
+		for count := 0; count < max(w.proxyProcessCount, 1) && err == nil; count++ {
+			hop.directory = filepath.Join(s.directory, strconv.Itoa(len(s.processes)))
+			path := filepath.Join(hop.directory, "proxy.conf")
+			config, argv := newCommand(hop, path)
+			err = errors.Join(os.Mkdir(hop.directory, 0o700), os.WriteFile(path, []byte(config), 0o600))
+			if err == nil {
+				err = s.startProcess(argv, isFront)
 			}
 		}
 		if err != nil {
-			return errors.Join(err, s.stop())
+			return err
+		} else if err := waitForListener(ctx, hop.address); err != nil {
+			return err
 		}
-		upstream = address
+		upstream = hop.address
 	}
 	s.address = upstream
 	return nil
@@ -159,16 +168,6 @@ func findFreeAddress() (string, error) {
 		return "", err
 	}
 	return listener.Addr().String(), listener.Close()
-}
-
-func startProxy(newCommand proxyCommand, hop proxyHop) (*exec.Cmd, error) {
-	path := filepath.Join(hop.directory, "proxy.conf")
-	config, command := newCommand(hop, path)
-	if err := errors.Join(os.Mkdir(hop.directory, 0o700), os.WriteFile(path, []byte(config), 0o600)); err != nil {
-		return nil, err
-	}
-	command.Stderr = os.Stderr
-	return command, command.Start()
 }
 
 func waitForListener(ctx context.Context, address string) error {
@@ -204,25 +203,28 @@ func (s *system) startFloorguard(ctx context.Context, executable, backendURL str
 		contract = fmt.Sprintf("{model: %s, floor_rps: %d, deadline_ms: 1000, max_request_bytes: 262144}",
 			model, w.connectionCount/2)
 	}
-	if s.certificatePath != "" {
-		options.ExtraArguments = map[string][]string{
-			"gateway": {"--tls-cert", s.certificatePath, "--tls-key", s.certificatePath},
-		}
-	}
 	tenants := fmt.Appendf(nil, "tenants: [{name: %s, contracts: [%s]}]", tenant, contract)
 	if err := os.WriteFile(options.TenantsFile, tenants, 0o600); err != nil {
 		return err
 	}
-	cluster, err := devcluster.Start(ctx, options)
-	if err != nil {
+	var err error
+	if s.cluster, err = devcluster.Start(ctx, options); err != nil {
 		return err
 	}
-	file := cluster.GetFile()
-	gateway := file.ListNodes(pki.RoleGateway)[0]
-	_, s.address, _ = strings.Cut(gateway.URL, "://")
-	s.apiKey, s.frontPIDs, s.stop = file.APIKeys[tenant], []int{gateway.PID}, cluster.Stop
+	file := s.cluster.GetFile()
+	s.apiKey = file.APIKeys[tenant]
 	for _, worker := range file.ListNodes(pki.RoleWorker) {
 		s.backPIDs = append(s.backPIDs, worker.PID)
 	}
-	return nil
+	if s.address, err = findFreeAddress(); err != nil {
+		return err
+	}
+	// The cluster's own gateway stays idle, because it can have neither TLS nor --front-cpus.
+	argv := append(slices.Clone(file.ListNodes(pki.RoleGateway)[0].Argv), "--name", "front", "--listen", s.address,
+		"--ops-listen", "127.0.0.1:0", "--pid-file", "", "--gomaxprocs", "0", "--log-level", "error",
+		"--tls-cert", s.certificatePath, "--tls-key", s.certificatePath)
+	if err := s.startProcess(argv, true); err != nil {
+		return err
+	}
+	return waitForListener(ctx, s.address)
 }

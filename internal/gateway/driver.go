@@ -57,8 +57,8 @@ func (g *gateway) finishRound() time.Duration {
 	clear(list.peers)
 	clear(list.clients)
 	list.peers, list.clients = list.peers[:0], list.clients[:0]
-	if hasQueuedTokens && g.writeQueuedTokens() {
-		g.loop.SkipSleep()
+	if hasQueuedTokens {
+		next = g.writeQueuedTokens(next)
 	}
 	return next - g.readMonotonic()
 }

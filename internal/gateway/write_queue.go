@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/base/prefetch"
 	"github.com/floorguard/floorguard/internal/gateway/httpserver"
 	"github.com/floorguard/floorguard/internal/net/eventloop"
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -19,6 +20,9 @@ const (
 	maxWriteTime = 4 * time.Millisecond
 	// writesPerBatch, for each processor, are made between two readings of the clock.
 	writesPerBatch = 48
+	// A write waits for one part in holdDivisor of the loop's stream gap, so that the streams of an HTTP/2
+	// connection share it. On other connections that delay is constant, and so lengthens no gap.
+	holdDivisor = 10
 	// maxQueuedWriteBytes is the output of one client that may wait. A longer write costs more than its system call.
 	maxQueuedWriteBytes = 8 << 10
 )
@@ -48,15 +52,19 @@ func (q *writeQueue) push(now time.Duration, conn *httpserver.Conn, class protoc
 	}
 }
 
-// popBatch replaces batch with the next maxCount connections at most.
-func (q *writeQueue) popBatch(maxCount int) {
+// popBatch replaces batch with the next maxCount connections at most, of those that were queued by maxQueuedAt.
+func (q *writeQueue) popBatch(maxCount int, maxQueuedAt time.Duration) {
 	clear(q.batch.clients)
 	q.batch.clients = q.batch.clients[:0]
 	for index, writes := range q.byClass {
-		count := min(len(writes), maxCount-len(q.batch.clients))
+		count := 0
+		for ; count < len(writes) && len(q.batch.clients) < maxCount && writes[count].queuedAt <= maxQueuedAt; count++ {
+			prefetch.Value(writes[count].conn)
+			q.batch.clients = append(q.batch.clients, writes[count].conn)
+		}
 		for _, write := range writes[:count] {
 			write.conn.IsWriteQueued[index] = false
-			q.batch.clients = append(q.batch.clients, write.conn)
+			write.conn.PrefetchSocket()
 		}
 		clear(writes[:count])
 		if count < len(writes) {
@@ -79,19 +87,25 @@ func (q *writeQueue) getDelay(now time.Duration) (delay time.Duration) {
 	return delay
 }
 
-// writeQueuedTokens makes one round's writes, and reports whether more are waiting.
-func (g *gateway) writeQueuedTokens() (hasBacklog bool) {
-	queue, batchCount := &g.writes, writesPerBatch*runtime.GOMAXPROCS(0)
+// writeQueuedTokens makes one round's writes. It returns next, or an earlier time at which more are due.
+func (g *gateway) writeQueuedTokens(next time.Duration) time.Duration {
+	queue, batchCount, hold := &g.writes, writesPerBatch*runtime.GOMAXPROCS(0), g.loop.GetStreamGap()/holdDivisor
 	now := g.lock()
 	deadline := now + min(max(now-queue.batchEnd, minWriteTime), maxWriteTime)
-	for now < deadline && !queue.isEmpty() {
-		queue.popBatch(batchCount)
+	for now < deadline && !queue.isEmpty() && queue.getDelay(now) >= hold {
+		queue.popBatch(batchCount, now-hold)
 		g.mutex.Unlock()
 		eventloop.RunBatch(len(queue.batch.clients), queue.batch.flushConnection)
 		now = g.lock()
 	}
 	defer g.mutex.Unlock()
 	queue.batchEnd = now
-	g.machine.SetOutputDelay(queue.getDelay(now))
-	return !queue.isEmpty()
+	delay := queue.getDelay(now) - hold
+	g.machine.SetOutputDelay(max(delay, 0))
+	if queue.isEmpty() {
+		return next
+	} else if delay >= 0 {
+		g.loop.SkipSleep()
+	}
+	return min(next, now-delay)
 }

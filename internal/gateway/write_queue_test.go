@@ -15,7 +15,7 @@ func TestAssuredTokensAreWrittenFirstAndEachConnectionOnce(t *testing.T) {
 	bestEffort, assured, shared := new(httpserver.Conn), new(httpserver.Conn), new(httpserver.Conn)
 	requireBatch := func(expected *httpserver.Conn) {
 		t.Helper()
-		queue.popBatch(1)
+		queue.popBatch(1, 5)
 		require.Len(t, queue.batch.clients, 1)
 		require.Same(t, expected, queue.batch.clients[0])
 	}
@@ -34,4 +34,8 @@ func TestAssuredTokensAreWrittenFirstAndEachConnectionOnce(t *testing.T) {
 	requireBatch(shared)
 	require.True(t, queue.isEmpty())
 	require.Zero(t, queue.getDelay(10))
+
+	queue.push(5, bestEffort, protocol.BestEffort)
+	queue.push(6, assured, protocol.Assured)
+	requireBatch(bestEffort) // The other is not yet due.
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // MinBytes is the least capacity that is pooled.
-const MinBytes = 64 << 10
+const MinBytes = 8 << 10
 
 // pools is indexed by the base-2 logarithm of a buffer's capacity.
 var pools [bits.UintSize]sync.Pool

@@ -55,6 +55,9 @@ type Loop struct {
 	sockets []*Socket  // by descriptor
 	// rescheduled sockets get a handler call in the next round, without an event.
 	rescheduled []*Socket
+	postponed   []postponedSocket
+	// roundStart is since start.
+	roundStart time.Duration
 }
 
 // New returns a Loop whose rounds are interval apart under load; 0 disables pacing. The caller must call Run.
@@ -100,7 +103,7 @@ func (l *Loop) Run(ctx context.Context, finishRound func() time.Duration) {
 	handleInput := func(index int) { ready[index].handleInput() }
 	for {
 		roundStart := time.Now()
-		l.queueEvents(events, drainedAt)
+		l.queueEvents(roundStart.Sub(l.start), events, drainedAt)
 		isDrained := len(events) < maxEventsPerPoll-1 // The poller's timer may have taken one entry.
 		if isDrained {
 			drainedAt = roundStart.Sub(l.start)
@@ -124,7 +127,7 @@ func (l *Loop) Run(ctx context.Context, finishRound func() time.Duration) {
 			l.pacer.sleepAfterRound(roundStart, l.poller)
 			events = l.poller.poll(events[:0], false)
 		default:
-			l.poller.setTimeout(delay)
+			l.poller.setTimeout(l.getPostponedDelay(delay))
 			l.isWaiting.Store(true)
 			events = l.poller.poll(events[:0], !l.roundRequested.Load())
 			l.isWaiting.Store(false)
@@ -133,15 +136,18 @@ func (l *Loop) Run(ctx context.Context, finishRound func() time.Duration) {
 }
 
 // queueEvents records the events, which are newer than notBefore, and queues the sockets that need a handler call.
-func (l *Loop) queueEvents(events []event, notBefore time.Duration) {
+func (l *Loop) queueEvents(roundStart time.Duration, events []event, notBefore time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.roundStart = roundStart
+	l.queuePostponedLocked(notBefore)
 	for _, event := range events {
 		prefetch.Value(l.sockets[event.descriptor])
 	}
 	for _, event := range events {
 		// An event of a closed socket may reach the next owner of its descriptor, which then reads nothing.
-		if socket := l.sockets[event.descriptor]; socket != nil && socket.recordEvent(event) {
+		if socket := l.sockets[event.descriptor]; socket != nil && socket.recordEvent(event) &&
+			(!socket.isPostponed || event.hangup) {
 			l.waiting.add(socket, notBefore)
 		}
 	}

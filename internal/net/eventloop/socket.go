@@ -49,6 +49,7 @@ type Socket struct {
 	// inputNotBefore is a time, since Loop.start, before the input of the last event arrived.
 	inputNotBefore atomic.Int64
 	isQueued       bool // in Loop.waiting
+	isPostponed    bool // in Loop.postponed
 	weight         int  // see SetWeight
 	roundBudget    int  // the readBudget at the start of the next handler call
 

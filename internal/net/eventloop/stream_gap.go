@@ -50,3 +50,43 @@ func (c *streamGapController) recordRound(start, end time.Duration) {
 
 // GetStreamGap returns the time for which the loop's owner should combine the tokens of a stream: 0 unless it is busy.
 func (l *Loop) GetStreamGap() time.Duration { return time.Duration(l.streamGap.gap.Load()) }
+
+// postponedSocket is a socket whose events wait until dueAt, since Loop.start.
+type postponedSocket struct {
+	socket *Socket
+	dueAt  time.Duration
+}
+
+// PostponeInput leaves the socket's further input, except a hangup, in the kernel for Loop.GetStreamGap.
+// Only a handler that has got ErrWouldBlock may call it.
+func (s *Socket) PostponeInput() {
+	l := s.loop
+	if gap := l.GetStreamGap(); gap > 0 && s.readBudget > 0 {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		if !s.isPostponed {
+			s.isPostponed, l.postponed = true, append(l.postponed, postponedSocket{s, l.roundStart + gap})
+		}
+	}
+}
+
+// queuePostponedLocked queues the postponed sockets that are due and have input.
+func (l *Loop) queuePostponedLocked(notBefore time.Duration) {
+	for ; len(l.postponed) > 0 && l.postponed[0].dueAt <= l.roundStart; l.postponed = l.postponed[1:] {
+		socket := l.postponed[0].socket
+		l.postponed[0].socket, socket.isPostponed = nil, false
+		if socket.mayHaveInput.Load() {
+			l.waiting.add(socket, notBefore)
+		}
+	}
+}
+
+// getPostponedDelay returns the time until the first postponed socket is due, at most maxDelay.
+func (l *Loop) getPostponedDelay(maxDelay time.Duration) time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.postponed) == 0 {
+		return maxDelay
+	}
+	return min(l.postponed[0].dueAt-time.Since(l.start), maxDelay)
+}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"github.com/floorguard/floorguard/internal/base/bufferpool"
 	"github.com/floorguard/floorguard/internal/base/jsonscan"
 	"github.com/floorguard/floorguard/internal/worker/executionlog"
 )
@@ -94,7 +95,7 @@ func (o jsonObject) encodeObject() []byte {
 	for _, member := range o {
 		byteCount += len(member.name) + len(member.value) + len(`"":,`)
 	}
-	output := append(make([]byte, 0, byteCount), '{')
+	output := append(bufferpool.Grow(nil, byteCount), '{')
 	for index, member := range o {
 		output = append(executionlog.AppendJSONString(output, member.name), ':')
 		output = appendInSteps(output, member.value)

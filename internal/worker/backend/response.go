@@ -42,11 +42,15 @@ type relay struct {
 	trailerTimer *time.Timer
 	// sequences is set if the stream is sent in parts.
 	sequences *sequenceBatch
+	// sentExchange is set if the request is sent whole. getPromptEstimate, unless nil, replaces its body.
+	sentExchange      *httpclient.Exchange
+	getPromptEstimate func() uint32
 }
 
 func (r *relay) sendRequest() {
 	switch batch := newSequenceBatch(r.request, r.call.job); {
 	case batch == nil:
+		r.sentExchange = &r.call.exchange
 		r.backend.client.sendMessage(&r.call.exchange, &r.request.message, r)
 	case r.request.isStream:
 		r.sequences = batch
@@ -112,7 +116,7 @@ func (r *relay) HandleEnd(err error) {
 			return
 		}
 	}
-	if byteCount > maxInlineBytes || r.request.validator != nil {
+	if byteCount > maxInlineBytes || r.request.validator != nil || r.getPromptEstimate != nil {
 		go func() { r.backend.endCall(r.call, r.buildCompletion(err)) }()
 	} else {
 		r.backend.endCall(r.call, r.buildCompletion(err))
@@ -122,6 +126,7 @@ func (r *relay) HandleEnd(err error) {
 // buildCompletion takes the error that ended the exchange. After a failure, the completion still has the tokens so far.
 func (r *relay) buildCompletion(err error) (completion core.Completion) {
 	b, job := r.backend, r.call.job
+	defer r.releaseBody(r.request)
 	switch status := r.head.Status; {
 	case status == 0:
 	case status != http.StatusOK:
@@ -147,7 +152,9 @@ func (r *relay) buildCompletion(err error) (completion core.Completion) {
 		b.logger.Warn("backend request failed", "ticket", string(job.Ticket.AppendText(nil, job.Shard)), "error", err)
 	}
 	completion.Tokens = r.counter.getTokens()
-	if !r.counter.hasPromptCount {
+	if !r.counter.hasPromptCount && r.getPromptEstimate != nil {
+		completion.Tokens.Prompt = min(r.getPromptEstimate(), job.Size.GetMinPromptTokens())
+	} else if !r.counter.hasPromptCount {
 		completion.Tokens.Prompt = min(estimatePromptTokens(r.request), job.Size.GetMinPromptTokens())
 	}
 	return completion
@@ -266,13 +273,13 @@ func (r *relay) handleEvent(data []byte) error {
 }
 
 func (r *relay) emitEvent(event []byte, hasContent bool) {
-	c := r.call
+	c, isLong := r.call, false
 	r.backend.driver.Update(func(now protocol.Time, host *core.Host) {
 		if hasContent {
 			r.backend.recordOutput(now)
 			r.firstToken = cmp.Or(r.firstToken, max(now.Sub(c.start), time.Microsecond))
 			c.contentEventCount++
-			c.lastContent = now
+			c.lastContent, isLong = now, c.contentEventCount == longStreamEventCount
 			if c.contentEventCount == 1 {
 				host.HandleFirstToken(now, c.job)
 			}
@@ -285,4 +292,7 @@ func (r *relay) emitEvent(event []byte, hasContent bool) {
 			host.EmitMetadata(now, c.job, event)
 		}
 	})
+	if isLong {
+		r.beginLongStream()
+	}
 }

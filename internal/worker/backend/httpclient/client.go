@@ -17,6 +17,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/eventloop"
@@ -79,12 +80,21 @@ type Handler interface {
 type Exchange struct {
 	handler          Handler
 	closesConnection bool
+	// isDelayable is set by AllowDelay, and isRequestWritten once the connection no longer refers to the Request.
+	isDelayable      bool
+	isRequestWritten atomic.Bool
 
 	connection *connection // nil before the request and after the response
 	cancelDial context.CancelFunc
 	isClosed   bool
 	children   []*Exchange
 }
+
+// AllowDelay lets a busy loop read the rest of the response in fewer, larger parts. Only the Handler may call it.
+func (x *Exchange) AllowDelay() { x.isDelayable = true }
+
+// IsRequestWritten reports whether the slices of the Request may change again.
+func (x *Exchange) IsRequestWritten() bool { return x.isRequestWritten.Load() }
 
 // New returns a Client whose connections loop reads.
 func New(config Config, loop *eventloop.Loop) *Client {
@@ -135,9 +145,11 @@ func (c *Client) appendHead(head []byte, request *Request) []byte {
 // Send starts an exchange. It neither blocks nor calls handler. The request's slices must not change afterwards.
 func (c *Client) Send(x *Exchange, request Request, handler Handler) {
 	x.handler = handler
-	x.closesConnection = request.ClosesConnection
+	x.closesConnection, x.isDelayable = request.ClosesConnection, false
+	x.isRequestWritten.Store(false)
 	if idle := c.attachIdleConnection(x); idle != nil {
 		idle.writeRequest(&request)
+		x.isRequestWritten.Store(true)
 	} else {
 		go c.dialAndSend(x, request)
 	}
@@ -188,6 +200,7 @@ func (c *Client) dialAndSend(x *Exchange, request Request) {
 		x.handler.HandleEnd(fmt.Errorf("%w: %w", ErrNotSent, err))
 	default:
 		conn.writeRequest(&request)
+		x.isRequestWritten.Store(true)
 		conn.socket.ServeThen(conn.handleInput, conn.handleClose)
 	}
 }

@@ -66,13 +66,16 @@ func (c *connection) writeRequest(request *Request) {
 func (c *connection) handleInput() (hasEnded bool) {
 	buffer := buffers.Get().(*[bufferBytes]byte)
 	defer buffers.Put(buffer)
-	for {
+	for hasRead := false; ; hasRead = c.parser.state != stateHead {
 		count, readErr := c.stream.Read(buffer[:])
 		isDrained := errors.Is(readErr, eventloop.ErrWouldBlock)
+		x := c.exchange.Load()
 		if isDrained && count == 0 {
+			if x != nil && hasRead && x.isDelayable {
+				c.socket.PostponeInput()
+			}
 			return false
 		}
-		x := c.exchange.Load()
 		if x == nil {
 			return !c.endExchange(false, errIdleInput)
 		}
