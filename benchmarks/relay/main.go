@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"syscall"
@@ -27,6 +28,7 @@ type options struct {
 }
 
 func main() {
+	debug.SetGCPercent(1000) // A collection would delay both the clients and the backend.
 	var o options
 	var names []string
 	for _, w := range workloads {

@@ -142,6 +142,7 @@ func (l *connList) flushConnection(index int) { (*l)[index].Flush() }
 func (a *agent) runTimersLocked(now protocol.Time) protocol.Time {
 	// Completions go first, so that a job that has ended is neither timed out nor preempted.
 	if a.simulator != nil {
+		a.simulator.StreamGap = a.loop.GetStreamGap()
 		a.simulator.Advance(now)
 	}
 	if now >= a.nextCheck {

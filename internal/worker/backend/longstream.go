@@ -6,11 +6,7 @@ import (
 	"github.com/floorguard/floorguard/internal/base/bufferpool"
 )
 
-// longStreamEventCount content events make a stream long. It then frees its prompt, and may be read in batches, whose
-// delay of its end is small beside its duration.
-const longStreamEventCount = 32
-
-// beginLongStream replaces the request's body by what buildCompletion may still need of it.
+// beginLongStream follows core.LongStreamTokens. It replaces the prompt by what buildCompletion may still need of it.
 func (r *relay) beginLongStream() {
 	r.call.exchange.AllowDelay()
 	if r.sequences == nil && !r.counter.hasPromptCount && len(r.request.body) > maxInlineBytes/4 {

@@ -279,7 +279,7 @@ func (r *relay) emitEvent(event []byte, hasContent bool) {
 			r.backend.recordOutput(now)
 			r.firstToken = cmp.Or(r.firstToken, max(now.Sub(c.start), time.Microsecond))
 			c.contentEventCount++
-			c.lastContent, isLong = now, c.contentEventCount == longStreamEventCount
+			c.lastContent, isLong = now, c.contentEventCount == core.LongStreamTokens
 			if c.contentEventCount == 1 {
 				host.HandleFirstToken(now, c.job)
 			}

@@ -16,6 +16,9 @@ const (
 	// streamsPerPhase consecutive streams of a session are pushed at the same times, so that they share a packet.
 	// More would reach the gateway as a burst.
 	streamsPerPhase = 64
+	// LongStreamTokens make a stream long. A busy worker may then take its events from the executor in batches, whose
+	// delay of its end is small beside its duration.
+	LongStreamTokens = 32
 	// phaseMultiplier is 2^32 over the golden ratio. Its multiples spread evenly over the phases.
 	phaseMultiplier = 0x9E3779B9
 )
@@ -98,6 +101,7 @@ func (h *Host) pushToAll(now protocol.Time, job *Job, events []byte) {
 	}
 	job.push.pushedBytes += len(events)
 	job.push.pushedAt = now
+	job.stream.CompressEvents()
 }
 
 func (h *Host) pushDueEvents(now protocol.Time) {

@@ -13,8 +13,12 @@ import (
 // A stream is kept from its start, because a duplicate replays it, and even a generated request ID is a valid key.
 // Its events repeat all but a few bytes of their predecessors, so they are kept compressed.
 
-// compressedBlockBytes is about 40 events. It divides protocol.OutputBlockBytes.
-const compressedBlockBytes = 8 << 10
+const (
+	// compressedBlockBytes is about 40 events. It divides protocol.OutputBlockBytes.
+	compressedBlockBytes = 8 << 10
+	// usualBufferBytes has room for the events that arrive before CompressEvents.
+	usualBufferBytes = compressedBlockBytes * 5 / 4
+)
 
 var compressionBuffers = sync.Pool{New: func() any { return new([2 * compressedBlockBytes]byte) }}
 
@@ -32,16 +36,26 @@ func (r *Result) GetLength() int { return len(r.Blocks)*r.getBlockBytes() + len(
 func (r *Result) AppendEvents(events []byte) {
 	r.IsCompressed = true
 	if len(r.Output)+len(events) > cap(r.Output) && len(r.Output) > 0 { // Most streams fill a block.
-		r.Output = slices.Grow(r.Output, compressedBlockBytes-len(r.Output))
-	}
-	for len(r.Output)+len(events) > compressedBlockBytes {
-		count := compressedBlockBytes - len(r.Output)
-		r.Output, events = append(r.Output, events[:count]...), events[count:]
-		buffer := compressionBuffers.Get().(*[2 * compressedBlockBytes]byte)
-		r.Blocks, r.Output = append(r.Blocks, bytes.Clone(s2.Encode(buffer[:], r.Output))), r.Output[:0]
-		compressionBuffers.Put(buffer)
+		r.Output = slices.Grow(r.Output, max(usualBufferBytes-len(r.Output), 0))
 	}
 	r.Output = append(r.Output, events...)
+}
+
+// CompressEvents moves the whole blocks of AppendEvents from Output to Blocks, where they cost more to read.
+func (r *Result) CompressEvents() {
+	rest := r.Output
+	if len(rest) < compressedBlockBytes {
+		return
+	}
+	buffer := compressionBuffers.Get().(*[2 * compressedBlockBytes]byte)
+	defer compressionBuffers.Put(buffer)
+	for ; len(rest) >= compressedBlockBytes; rest = rest[compressedBlockBytes:] {
+		r.Blocks = append(r.Blocks, bytes.Clone(s2.Encode(buffer[:], rest[:compressedBlockBytes])))
+	}
+	if cap(r.Output) > protocol.OutputBlockBytes {
+		r.Output = nil
+	}
+	r.Output = append(r.Output[:0], rest...)
 }
 
 // ReadRange returns a range of the output, which may be in *buffer. Unless IsCompressed, it must lie within one block.
@@ -49,7 +63,7 @@ func (r *Result) ReadRange(start, end int, buffer *[]byte) []byte {
 	blockBytes := r.getBlockBytes()
 	index, offset := start/blockBytes, start%blockBytes
 	if index >= len(r.Blocks) {
-		return r.Output[offset:][:end-start]
+		return r.Output[start-len(r.Blocks)*blockBytes:][:end-start]
 	} else if !r.IsCompressed {
 		return r.Blocks[index][offset:][:end-start]
 	}
@@ -57,7 +71,7 @@ func (r *Result) ReadRange(start, end int, buffer *[]byte) []byte {
 	for ; len(data) < offset+end-start && index < len(r.Blocks); index++ {
 		block, err := s2.Decode(data[len(data):][:blockBytes], r.Blocks[index])
 		if err != nil {
-			panic("a block that AppendEvents compressed is corrupt: " + err.Error())
+			panic("a block of CompressEvents is corrupt: " + err.Error())
 		}
 		data = data[:len(data)+len(block)]
 	}

@@ -22,7 +22,9 @@ func TestEveryRangeOfAStreamEqualsItsEvents(t *testing.T) {
 			events := make([]byte, []int{1 + random.IntN(300), 1 << random.IntN(17)}[seed%2])
 			_, _ = source.Read(events[:random.IntN(len(events)+1)])
 			result.AppendEvents(events)
-			expected = append(expected, events...)
+			if expected = append(expected, events...); random.IntN(2) == 0 {
+				result.CompressEvents()
+			}
 			start := random.IntN(len(expected))
 			end := start + 1 + random.IntN(len(expected)-start)
 			require.True(t, bytes.Equal(expected[start:end], result.ReadRange(start, end, &buffer)), "seed %d", seed)
@@ -46,6 +48,7 @@ func TestTokenOfRandomLettersTakesLessThan20Bytes(t *testing.T) {
 	var result resultcache.Result
 	for range tokenCount {
 		result.AppendEvents(fmt.Appendf(nil, format, random.IntN(1<<(4+random.IntN(28)))))
+		result.CompressEvents()
 	}
 	byteCount := cap(result.Output)
 	for _, block := range result.Blocks {

@@ -181,7 +181,7 @@ func (b *batchServer) finishStep(now protocol.Time) {
 		}
 		isFinished := generated >= max(e.outputTokens, 1)
 		if e.isStreaming() && generated > e.generated && (isFinished || stepEnd >= state.nextEmit) {
-			state.nextEmit = stepEnd.Add(b.simulator.config.ChunkInterval)
+			state.nextEmit = stepEnd.Add(b.simulator.getChunkInterval(e))
 			b.simulator.emitTokens(now, e, generated)
 		}
 		if isFinished {

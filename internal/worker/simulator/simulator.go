@@ -20,6 +20,9 @@ const maxAdvanceBytes = 4 << 20
 
 // Simulator runs the jobs of the workers that it adds to a host. It is not safe for concurrent use.
 type Simulator struct {
+	// StreamGap is the interval at which the driver would read a long stream from a model server, or 0.
+	StreamGap time.Duration
+
 	config   Config
 	host     *core.Host
 	recorder executionlog.Recorder
@@ -243,10 +246,17 @@ func (s *Simulator) scheduleExecution(now protocol.Time, e *execution) {
 	if e.isStreaming() {
 		next = e.getTokenTime(e.generated + 1)
 		if e.generated > 0 {
-			next = min(max(next, now.Add(s.config.ChunkInterval)), e.end)
+			next = min(max(next, now.Add(s.getChunkInterval(e))), e.end)
 		}
 	}
 	s.timers.Schedule(&e.timer, next)
+}
+
+func (s *Simulator) getChunkInterval(e *execution) time.Duration {
+	if e.generated < core.LongStreamTokens {
+		return s.config.ChunkInterval
+	}
+	return max(s.config.ChunkInterval, s.StreamGap)
 }
 
 func (e *execution) countDueTokens(now protocol.Time) int {
