@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -17,7 +18,8 @@ import (
 
 func init() {
 	registerCommand(func() *cobra.Command {
-		return newParentCommand("cert", "Issue node certificates", newCertIssueCommand())
+		return newParentCommand("cert", "Issue and revoke node certificates",
+			newCertIssueCommand(), newCertRevokeCommand(), newCertRevocationsCommand())
 	})
 }
 
@@ -28,7 +30,7 @@ func newCertIssueCommand() *cobra.Command {
 		Long: `Write ca.pem, cert.pem and key.pem for one node. It needs the CA key that 'init' created, and
 contacts no node. A running node uses replaced files without a restart or a new connection.`,
 		Example: `  floorguard cert issue --cluster cluster/cluster.json --role guard --name guard-4
-  floorguard cert issue --ca-dir cluster/authority --role worker --name gpu-17 --output-dir gpu-17 --validity 2160h`,
+  floorguard cert issue --ca-dir cluster/authority --role worker --name gpu-17 --worker-names gpu-17 --models llama`,
 		Args: rejectArguments,
 	}
 	flags := command.Flags()
@@ -48,6 +50,11 @@ contacts no node. A running node uses replaced files without a restart or a new 
 		"DNS `names` or IP addresses, for clients such as curl; nodes verify only the role "+
 			"(default: those of the certificate that is renewed)",
 	)
+	var limits pki.Limits
+	flags.StringSliceVar(&limits.WorkerNames, "worker-names", nil,
+		"the only `names`, or patterns such as 'gpu-17-*', that a worker may have (default: as before, or any)")
+	flags.StringSliceVar(&limits.Models, "models", nil,
+		"the only `models` that a worker may serve (default: as before, or any)")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *role == "" || *name == "" {
 			return errors.New("--role and --name are required")
@@ -74,15 +81,22 @@ contacts no node. A running node uses replaced files without a restart or a new 
 				existing.GetIdentity().Name,
 			)
 		}
+		renewedHosts, renewedLimits, err := readRenewedScope(directory, defaultDirectory)
 		if !flags.Changed("hosts") {
-			if *hosts, err = readRenewedHosts(directory, defaultDirectory); err != nil {
+			if *hosts = renewedHosts; err != nil {
 				return fmt.Errorf("%w; pass --hosts", err)
 			}
+		}
+		if !flags.Changed("worker-names") {
+			limits.WorkerNames = renewedLimits.WorkerNames
+		}
+		if !flags.Changed("models") {
+			limits.Models = renewedLimits.Models
 		}
 		if len(*hosts) == 0 && identity.Role == pki.RoleGuard {
 			command.PrintErrln("warning: without --hosts, curl and browsers refuse this guard's admin address")
 		}
-		if err := authority.Issue(directory, identity, *validity, *hosts...); err != nil {
+		if err := authority.IssueLimited(directory, identity, limits, *validity, *hosts...); err != nil {
 			return err
 		}
 		fmt.Fprintf(
@@ -93,17 +107,21 @@ contacts no node. A running node uses replaced files without a restart or a new 
 			directory,
 			time.Now().Add(*validity).UTC().Format(time.RFC3339),
 		)
+		if !limits.IsEmpty() {
+			fmt.Fprintf(command.OutOrStdout(), "It permits the worker names %s and the models %s.\n",
+				cmp.Or(strings.Join(limits.WorkerNames, ","), "*"), cmp.Or(strings.Join(limits.Models, ","), "*"))
+		}
 		return nil
 	}
 	return command
 }
 
-// readRenewedHosts returns the hosts of the certificate in the first of directories that has one.
-func readRenewedHosts(directories ...string) ([]string, error) {
+// readRenewedScope returns the hosts and limits of the certificate in the first of directories that has one.
+func readRenewedScope(directories ...string) ([]string, pki.Limits, error) {
 	for _, directory := range directories {
-		if hosts, err := pki.ReadHosts(directory); !errors.Is(err, fs.ErrNotExist) {
-			return hosts, err
+		if hosts, limits, err := pki.ReadScope(directory); !errors.Is(err, fs.ErrNotExist) {
+			return hosts, limits, err
 		}
 	}
-	return nil, nil
+	return nil, pki.Limits{}, nil
 }

@@ -24,7 +24,7 @@ func TestRenewedCertificateKeepsItsHosts(t *testing.T) {
 		"--guard", "g=g.invalid:7000,admin=127.0.0.1:7001"))
 	renewal := []string{"cert", "issue", "--cluster", directory, "--role", "guard", "--name", "g"}
 	requireHosts := func(credentialsDirectory string, expected ...string) {
-		hosts, err := pki.ReadHosts(credentialsDirectory)
+		hosts, _, err := pki.ReadScope(credentialsDirectory)
 		require.NoError(t, err)
 		require.Equal(t, expected, hosts)
 	}

@@ -52,7 +52,7 @@ tenant's contracted floor whatever a learned scheduler proposes and while machin
 
 Every flag can also be set as an environment variable (--data-dir is FLOORGUARD_DATA_DIR)
 or in the YAML file given by --config. A flag overrides a variable, which overrides the file.
-No variable sets the --cluster of bench, or the --zone and --model of a drain.`,
+No variable sets the --cluster of bench, the selection of a drain, or the name of a revocation.`,
 		Example:       "  floorguard dev\n  floorguard bench --scenario scenarios/quickstart.yaml",
 		Version:       getVersion(),
 		SilenceUsage:  true,

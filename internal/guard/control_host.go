@@ -45,6 +45,9 @@ func (h *controlHost) Apply(index uint64, data []byte) {
 // publishCatalog raises the handshake's epoch before it publishes next. A gateway of an earlier epoch must never
 // receive next: its restore report would then describe the new history instead of the lost one.
 func (h *controlHost) publishCatalog(next *catalog.Catalog, frame protocol.Frame, payload []byte) {
+	if !catalog.IsSameList(next.Revocations, h.node.GetCatalog().Revocations) {
+		h.node.config.Credentials.Revocations.Add(next.Revocations)
+	}
 	h.node.endpoint.Lineage.RaiseEpoch(next.Restore.Epoch)
 	h.node.router.Catalog.Publish(next, frame, payload)
 }

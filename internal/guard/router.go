@@ -39,8 +39,12 @@ func newRouter(node *Node) *router {
 func (r *router) serveConn(conn *transport.Conn) {
 	connection := r.AddConnection(&acceptedConn{relayConn{Conn: conn}}, conn.Peer, conn.PeerIncarnation)
 	defer r.RemoveConnection(connection)
+	limits := conn.GetPeerLimits()
 	handle := func(frame protocol.Frame, payload []byte) error {
-		err := r.HandleFrame(connection, frame, payload)
+		err := checkWorkerLimits(limits, frame, payload)
+		if err == nil {
+			err = r.HandleFrame(connection, frame, payload)
+		}
 		if err != nil {
 			r.node.config.Logger.Warn("closing a connection", "peer", conn.Peer.Name, "frame", frame, "error", err)
 		}

@@ -91,7 +91,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		return errors.Join(err, listener.Close())
 	}
 	grpcServer := grpc.NewServer(
-		grpc.Creds(grpcpki.NewCredentials(config.Credentials.ServerConfig(pki.RoleGuard))),
+		grpc.Creds(grpcpki.NewCredentials(config.Credentials.ServerConfig(pki.RoleGuard), &config.Credentials.Revocations)),
 		grpc.MaxRecvMsgSize(learnerv1.MaxRequestBytes),
 		grpc.StaticStreamWindowSize(windowBytes),
 		grpc.StaticConnWindowSize(windowBytes),

@@ -42,13 +42,23 @@ func (s *server) Advise(stream learnerv1.LearnerService_AdviseServer) error {
 		if errors.Is(err, io.EOF) {
 			return nil
 		}
-		if err == nil {
+		if err == nil && len(request.Revocations) > 0 {
+			s.addRevocations(request.Revocations)
+		} else if err == nil {
 			err = current.handleRequest(request)
 		}
 		if err != nil {
 			return err
 		}
 	}
+}
+
+func (s *server) addRevocations(received []*learnerv1.Revocation) {
+	revocations := make([]protocol.Revocation, len(received))
+	for index, revocation := range received {
+		revocations[index] = protocol.Revocation{Name: revocation.Name, IssuedUntil: protocol.Time(revocation.IssuedUntilUs)}
+	}
+	s.config.Credentials.Revocations.Add(revocations)
 }
 
 // handleRequest trains after it has responded, so that training does not delay the answer.

@@ -201,6 +201,12 @@ func (p *peer) getBacklog() int { return p.conn.GetBacklog() + p.unflushedBytes 
 
 // serveConn handles frames until the connection ends or violates the protocol.
 func (a *agent) serveConn(conn *transport.Conn) {
+	a.mutex.Lock()
+	knowsRevocations := !a.lastLeases.IsZero() // A guard sends them before its first answer.
+	a.mutex.Unlock()
+	if !knowsRevocations {
+		return
+	}
 	p := &peer{agent: a, conn: conn}
 	p.session = core.NewSession(p)
 	p.session.GetBacklog = p.getBacklog

@@ -112,6 +112,12 @@ func (c *Config) validate() error {
 	case c.ShutdownTimeout < 0:
 		return fmt.Errorf("--shutdown-timeout is %s, expected 0 or more", c.ShutdownTimeout)
 	}
+	limits := c.Credentials.GetLimits()
+	for _, name := range names {
+		if err := limits.CheckWorker(name, c.Model); err != nil {
+			return err
+		}
+	}
 	for _, address := range c.Guards {
 		if _, _, err := net.SplitHostPort(address); err != nil {
 			return fmt.Errorf("--guards: %w", err)

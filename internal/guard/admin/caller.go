@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -39,11 +40,12 @@ type caller struct {
 	forwarded bool
 }
 
-func newCaller(tlsConfig *tls.Config, forwarded bool) caller {
-	return caller{forwarded: forwarded, httpClient: &http.Client{
+// newCaller takes the revocations of the guard that forwards the requests, or nil for a client.
+func newCaller(tlsConfig *tls.Config, revocations *pki.RevocationList) caller {
+	return caller{forwarded: revocations != nil, httpClient: &http.Client{
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		Transport: &http.Transport{
-			DialTLSContext:  pki.NewTLSDialer(tlsConfig, connectTimeout),
+			DialTLSContext:  pki.NewTLSDialer(tlsConfig, cmp.Or(revocations, new(pki.RevocationList)), connectTimeout),
 			IdleConnTimeout: idleTimeout,
 		},
 	}}

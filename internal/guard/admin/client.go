@@ -52,12 +52,12 @@ func NewClientFromFile(file *clusterfile.File) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the cluster's CA certificate: %w", err)
 	}
-	client := &Client{caller: newCaller(tlsConfig, false), anonymous: newCaller(tlsConfig, false), token: file.AdminToken}
+	client := &Client{caller: newCaller(tlsConfig, nil), anonymous: newCaller(tlsConfig, nil), token: file.AdminToken}
 	// Only a status without a majority needs the certificate, and a guard's refusal then names it.
 	if credentials, err := pki.Load(file.GetOperatorCredentials()); err == nil {
 		operatorConfig := tlsConfig.Clone()
 		operatorConfig.GetClientCertificate = credentials.GetClientConfig(pki.RoleGuard).GetClientCertificate
-		client.caller = newCaller(operatorConfig, false)
+		client.caller = newCaller(operatorConfig, nil)
 	}
 	for _, node := range file.ListNodes(pki.RoleGuard) {
 		if parsed, err := url.Parse(node.AdminURL); err != nil || parsed.Scheme != "https" || parsed.Host == "" {

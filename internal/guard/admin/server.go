@@ -68,7 +68,7 @@ func Serve(ctx context.Context, address string, credentials *pki.Credentials, no
 	s := &server{
 		node:          node,
 		credentials:   credentials,
-		peers:         newCaller(credentials.GetClientConfig(pki.RoleGuard), true),
+		peers:         newCaller(credentials.GetClientConfig(pki.RoleGuard), &credentials.Revocations),
 		fullStatus:    newSharedStatus(),
 		summaryStatus: newSharedStatus(),
 	}
@@ -86,6 +86,9 @@ func (s *server) buildRoutes() http.Handler {
 		"PUT /v1/workers/{name}/drain":      s.routeChange(s.setWorkersDrained),
 		"POST " + drainPath:                 s.routeChange(s.setWorkersDrained),
 		"POST " + retireGatewaysPath:        s.routeChange(s.retireGateways),
+		"GET " + revocationsPath:            s.routeToControlLeader(s.listRevocations),
+		"POST " + revocationsPath:           s.routeChange(s.revokeCertificates),
+		"GET " + peersPath + "{name}":       s.hasPeer,
 		"POST /v1/members":                  s.routeChange(s.addMember),
 		"DELETE /v1/members/{name}":         s.routeChange(s.removeMember),
 		"POST /v1/shards":                   s.routeChange(s.addShard),

@@ -51,9 +51,11 @@ func (l *link) run(ctx context.Context) {
 }
 
 func (l *link) runStream(ctx context.Context) (connectedFor time.Duration, err error) {
+	credentials := l.config.Credentials
 	connection, err := grpc.NewClient(
 		"passthrough:///"+l.address,
-		grpc.WithTransportCredentials(grpcpki.NewCredentials(l.config.Credentials.GetClientConfig(pki.RoleLearner))),
+		grpc.WithTransportCredentials(
+			grpcpki.NewCredentials(credentials.GetClientConfig(pki.RoleLearner), &credentials.Revocations)),
 		grpc.WithNoProxy(),
 		grpc.WithDisableRetry(),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepalivePeriod, Timeout: keepaliveTimeout}),
@@ -89,8 +91,12 @@ func (l *link) runStream(ctx context.Context) (connectedFor time.Duration, err e
 // runCalls is the only goroutine that flow control can block.
 func (l *link) runCalls(ctx context.Context, stream adviseStream, responses <-chan *learnerv1.AdviseResponse) {
 	var warnedAt time.Time
+	changed := l.sendRevocations(stream)
 	for sequence := uint64(1); ; sequence++ {
 		select {
+		case <-changed:
+			changed = l.sendRevocations(stream)
+			continue
 		case <-ctx.Done():
 			return
 		case <-l.started:
@@ -102,6 +108,20 @@ func (l *link) runCalls(ctx context.Context, stream adviseStream, responses <-ch
 			l.logger.Warn("learner is avoided until its next valid answer", "cause", err)
 		}
 	}
+}
+
+// sendRevocations returns a channel that is closed at their next change. A failed Send aborts the stream.
+func (l *link) sendRevocations(stream adviseStream) <-chan struct{} {
+	list, request := &l.config.Credentials.Revocations, new(learnerv1.AdviseRequest)
+	changed := list.GetChangeChannel()
+	for _, revocation := range list.Get() {
+		request.Revocations = append(request.Revocations,
+			&learnerv1.Revocation{Name: revocation.Name, IssuedUntilUs: int64(revocation.IssuedUntil)})
+	}
+	if len(request.Revocations) > 0 {
+		_ = stream.Send(request)
+	}
+	return changed
 }
 
 // exchangeCall sends the open call with the queued feeds, and sets its answers. A failed Send aborts the stream.

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/url"
 	"os"
 	"path/filepath"
 	"time"
@@ -78,7 +79,18 @@ func (a *Authority) Save(directory string) error {
 // Issue writes a credentials directory for identity. The hosts (DNS names or IP addresses) become
 // subject alternative names, for clients such as curl that verify host names.
 func (a *Authority) Issue(directory string, identity Identity, validity time.Duration, hosts ...string) error {
-	if err := identity.Validate(); err != nil {
+	return a.IssueLimited(directory, identity, Limits{}, validity, hosts...)
+}
+
+// IssueLimited is Issue for a worker's certificate with limits.
+func (a *Authority) IssueLimited(
+	directory string,
+	identity Identity,
+	limits Limits,
+	validity time.Duration,
+	hosts ...string,
+) error {
+	if err := errors.Join(identity.Validate(), limits.validate(identity.Role)); err != nil {
 		return err
 	}
 	if validity <= 0 {
@@ -88,6 +100,7 @@ func (a *Authority) Issue(directory string, identity Identity, validity time.Dur
 		Subject:     pkix.Name{CommonName: identity.Name, OrganizationalUnit: []string{string(identity.Role)}},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+		URIs:        []*url.URL{encodeAttributes(time.Now(), limits)},
 	}
 	for _, host := range hosts {
 		if address := net.ParseIP(host); address != nil {

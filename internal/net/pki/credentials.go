@@ -25,6 +25,9 @@ const (
 // Credentials is a node's certificate, private key and trusted authorities. Every handshake checks
 // the files for changes, so a rotation needs no restart. It is safe for concurrent use.
 type Credentials struct {
+	// Revocations applies to every peer that these credentials verify.
+	Revocations RevocationList
+
 	directory string
 	identity  Identity
 
@@ -59,6 +62,9 @@ func (c *Credentials) GetIdentity() Identity { return c.identity }
 // GetExpiry returns the time at which the current certificate expires.
 func (c *Credentials) GetExpiry() time.Time { return c.getKeyMaterial().certificate.Leaf.NotAfter }
 
+// GetLimits returns the limits in the current certificate.
+func (c *Credentials) GetLimits() Limits { return GetLimits(c.getKeyMaterial().certificate.Leaf) }
+
 // GetClusterID returns the ID of the cluster that issued the certificate, or "" if 'init' did not create its authority.
 func (c *Credentials) GetClusterID() string {
 	if id, found := strings.CutPrefix(c.getKeyMaterial().certificate.Leaf.Issuer.CommonName, authorityNamePrefix); found {
@@ -86,7 +92,14 @@ func (c *Credentials) GetOptionalClientServerConfig() *tls.Config {
 
 // VerifyClient returns an error unless the client sent a valid certificate with one of the allowed roles.
 func (c *Credentials) VerifyClient(state tls.ConnectionState, allowed ...Role) error {
-	return verifyChain(state.PeerCertificates, c.getKeyMaterial().authorities, x509.ExtKeyUsageClientAuth, allowed)
+	return c.verifyPeer(state.PeerCertificates, x509.ExtKeyUsageClientAuth, allowed)
+}
+
+func (c *Credentials) verifyPeer(chain []*x509.Certificate, usage x509.ExtKeyUsage, allowed []Role) error {
+	if err := verifyChain(chain, c.getKeyMaterial().authorities, usage, allowed); err != nil {
+		return err
+	}
+	return c.Revocations.checkCertificate(chain[0])
 }
 
 // GetAnonymousServerConfig returns a configuration that requests no client certificate, for a server
@@ -104,7 +117,9 @@ func (c *Credentials) GetAnonymousServerConfig() *tls.Config {
 // GetClientConfig returns a configuration that presents the node's certificate and accepts only a
 // server with the expected role. It does not verify the host name.
 func (c *Credentials) GetClientConfig(expected Role) *tls.Config {
-	config := newClientConfig(func() *x509.CertPool { return c.getKeyMaterial().authorities }, expected)
+	config := newClientConfig(func(state tls.ConnectionState) error {
+		return c.verifyPeer(state.PeerCertificates, x509.ExtKeyUsageServerAuth, []Role{expected})
+	})
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 		return &c.getKeyMaterial().certificate, nil
 	}
@@ -118,16 +133,16 @@ func LoadAnonymousClientConfig(authorityFile string, expected Role) (*tls.Config
 	if err != nil {
 		return nil, err
 	}
-	return newClientConfig(func() *x509.CertPool { return authorities }, expected), nil
+	return newClientConfig(func(state tls.ConnectionState) error {
+		return verifyChain(state.PeerCertificates, authorities, x509.ExtKeyUsageServerAuth, []Role{expected})
+	}), nil
 }
 
-func newClientConfig(getAuthorities func() *x509.CertPool, expected Role) *tls.Config {
+func newClientConfig(verifyConnection func(tls.ConnectionState) error) *tls.Config {
 	return &tls.Config{
 		MinVersion:         tls.VersionTLS13,
 		InsecureSkipVerify: true, // VerifyConnection replaces the host name check with a role check.
-		VerifyConnection: func(state tls.ConnectionState) error {
-			return verifyChain(state.PeerCertificates, getAuthorities(), x509.ExtKeyUsageServerAuth, []Role{expected})
-		},
+		VerifyConnection:   verifyConnection,
 	}
 }
 
@@ -204,26 +219,26 @@ func readKeyMaterial(directory string) (*keyMaterial, error) {
 	return &keyMaterial{certificate: certificate, authorities: authorities}, nil
 }
 
-// ReadHosts returns the DNS names and IP addresses of the certificate in directory, even if that has expired.
-func ReadHosts(directory string) ([]string, error) {
+// ReadScope returns the DNS names, IP addresses and limits of the certificate in directory, even if that has expired.
+func ReadScope(directory string) (hosts []string, limits Limits, err error) {
 	path := filepath.Join(directory, CertificateFileName)
 	data, err := os.ReadFile(path)
 	if err != nil {
-		return nil, err
+		return nil, Limits{}, err
 	}
 	block, _ := pem.Decode(data)
 	if block == nil {
-		return nil, fmt.Errorf("%s contains no PEM certificate", path)
+		return nil, Limits{}, fmt.Errorf("%s contains no PEM certificate", path)
 	}
 	certificate, err := x509.ParseCertificate(block.Bytes)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, Limits{}, fmt.Errorf("%s: %w", path, err)
 	}
-	hosts := certificate.DNSNames
+	hosts = certificate.DNSNames
 	for _, address := range certificate.IPAddresses {
 		hosts = append(hosts, address.String())
 	}
-	return hosts, nil
+	return hosts, GetLimits(certificate), nil
 }
 
 func readAuthorities(path string) (*x509.CertPool, error) {

@@ -49,7 +49,7 @@ func (c *Credentials) SignRenewal(state *tls.ConnectionState) (*Renewal, time.Ti
 }
 
 // VerifyRenewal checks that the peer of state holds the key of a valid certificate with its present
-// identity, and returns the expiry of that certificate.
+// identity and limits, and returns the expiry of that certificate.
 func (c *Credentials) VerifyRenewal(state *tls.ConnectionState, renewal *Renewal) (time.Time, error) {
 	certificate, err := x509.ParseCertificate(renewal.Certificate)
 	if err != nil {
@@ -57,6 +57,9 @@ func (c *Credentials) VerifyRenewal(state *tls.ConnectionState, renewal *Renewal
 	}
 	if actual, expected := getCertificateIdentity(certificate), GetPeerIdentity(*state); actual != expected {
 		return time.Time{}, fmt.Errorf("renewed certificate is of %v, expected %v", actual, expected)
+	}
+	if actual, expected := GetLimits(certificate), GetLimits(state.PeerCertificates[0]); !actual.isEqual(expected) {
+		return time.Time{}, fmt.Errorf("renewed certificate has the limits %v, expected %v", actual, expected)
 	}
 	message, err := getSignedMessage(state, renewal.Certificate)
 	if err != nil {
@@ -70,7 +73,7 @@ func (c *Credentials) VerifyRenewal(state *tls.ConnectionState, renewal *Renewal
 		algorithm = x509.PureEd25519
 	}
 	return certificate.NotAfter, errors.Join(
-		verifyChain([]*x509.Certificate{certificate}, c.getKeyMaterial().authorities, x509.ExtKeyUsageClientAuth, Roles),
+		c.verifyPeer([]*x509.Certificate{certificate}, x509.ExtKeyUsageClientAuth, Roles),
 		certificate.CheckSignature(algorithm, message, renewal.Signature),
 	)
 }

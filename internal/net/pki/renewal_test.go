@@ -76,7 +76,7 @@ func TestDialedConnectionClosesAtTheServersExpiry(t *testing.T) {
 			_, _ = io.Copy(io.Discard, conn)
 		}
 	}()
-	dial := pki.NewTLSDialer(guard.GetClientConfig(pki.RoleGuard), time.Minute)
+	dial := pki.NewTLSDialer(guard.GetClientConfig(pki.RoleGuard), &guard.Revocations, time.Minute)
 	conn, err := dial(t.Context(), "tcp", listener.Addr().String())
 	require.NoError(t, err)
 	require.NoError(t, conn.SetReadDeadline(time.Now().Add(time.Minute)))

@@ -70,6 +70,9 @@ func (c *Conn) CountSegments() (sentCount, retransmittedCount uint32, ok bool) {
 	return c.socket.Conn.(*eventloop.Socket).CountSegments()
 }
 
+// GetPeerLimits returns the limits in the peer's certificate.
+func (c *Conn) GetPeerLimits() pki.Limits { return pki.GetLimits(c.socket.expiry.Load().watch.Peer) }
+
 // HasEpochEnded reports whether RaiseEpoch has made the connection obsolete. It is then closed asynchronously.
 func (c *Conn) HasEpochEnded() bool { return c.epochEnd != nil && c.epochEnd.Err() != nil }
 
@@ -77,10 +80,15 @@ func (c *Conn) HasEpochEnded() bool { return c.epochEnd != nil && c.epochEnd.Err
 func (c *Conn) Read() (protocol.Frame, []byte, error) {
 	for {
 		frame, payload, err := c.readFrame()
-		if frame != frameRenewal || err != nil {
+		switch {
+		case frame < frameRevocations || err != nil:
 			return frame, payload, err
+		case frame == frameRevocations:
+			err = c.socket.expiry.Load().handleRevocations(payload)
+		default:
+			err = c.socket.expiry.Load().handleRenewal(payload)
 		}
-		if err := c.socket.expiry.Load().handleRenewal(payload); err != nil {
+		if err != nil {
 			return 0, nil, err
 		}
 	}

@@ -213,5 +213,7 @@ func (e *Endpoint) exchangeHellos(conn *Conn, label uint32, isOutbound bool) (pe
 func (c *Conn) startFraming() {
 	c.socket.buffering = true
 	c.reader = bufio.NewReaderSize(c.tls, readBufferBytes)
-	c.socket.expiry.Load().enableRenewals()
+	watcher := c.socket.expiry.Load()
+	watcher.enableRenewals()
+	watcher.sendRevocations()
 }

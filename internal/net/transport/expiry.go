@@ -22,12 +22,13 @@ const (
 	maxExpiryCheckInterval = 10 * time.Minute
 )
 
-// expiryWatcher closes a connection when the peer's certificate expires. On a framed connection it also
+// expiryWatcher closes a connection when the peer's certificate expires or is revoked. On a framed connection it also
 // presents this node's renewed certificate, so that a renewal interrupts no request.
 type expiryWatcher struct {
 	conn     *Conn
 	endpoint *Endpoint
 	state    tls.ConnectionState
+	watch    pki.Watch
 
 	mutex                 sync.Mutex // protects the fields below
 	timer                 *time.Timer
@@ -38,10 +39,12 @@ type expiryWatcher struct {
 func (e *Endpoint) watchExpiry(conn *Conn) {
 	w := &expiryWatcher{conn: conn, endpoint: e, state: conn.tls.ConnectionState(), ownExpiry: conn.initialExpiry}
 	w.peerExpiry = w.state.PeerCertificates[0].NotAfter
+	w.watch = pki.Watch{Peer: w.state.PeerCertificates[0], Close: conn.Close, HandleChange: w.sendRevocations}
 	w.mutex.Lock()
-	defer w.mutex.Unlock()
 	conn.socket.expiry.Store(w)
 	w.timer = time.AfterFunc(w.getCheckDelayLocked(), w.checkCertificates)
+	w.mutex.Unlock()
+	e.Credentials.Revocations.AddWatch(&w.watch)
 }
 
 func (w *expiryWatcher) getCheckDelayLocked() time.Duration {
@@ -60,6 +63,7 @@ func (w *expiryWatcher) stop() {
 	defer w.mutex.Unlock()
 	w.isStopped = true
 	w.timer.Stop()
+	w.endpoint.Credentials.Revocations.RemoveWatch(&w.watch)
 }
 
 func (w *expiryWatcher) checkCertificates() {

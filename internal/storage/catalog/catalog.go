@@ -87,6 +87,8 @@ type Change struct {
 	GatewayRegistryStart protocol.Time
 	// Traffic replaces the catalog's entries of the same models.
 	Traffic []protocol.Traffic
+	// Revocations are merged into the catalog's.
+	Revocations protocol.Revocations
 	// Survival replaces the catalog's unless it is SurvivalUnset.
 	Survival Survival
 	// Clocks replaces the catalog's if it has a period.
@@ -186,6 +188,7 @@ func (h *Change) Code(c *codec.Coder) {
 	if version >= formatVersion {
 		h.Clocks.Code(c)
 		codec.Uint(c, &h.Survival)
+		h.Revocations.Code(c)
 		codec.Slice(c, &h.Traffic)
 		codec.Flags(c, &h.ReplacesFutureContracts)
 		codec.Slice(c, &h.FutureContracts)
@@ -193,7 +196,7 @@ func (h *Change) Code(c *codec.Coder) {
 	} else if c.IsDecoding() {
 		h.Clocks = Clocks{}
 		h.FutureContracts, h.ReplacesFutureContracts = nil, false
-		h.Survival, h.Traffic = SurvivalUnset, nil
+		h.Survival, h.Traffic, h.Revocations = SurvivalUnset, nil, nil
 		h.ListedModels = nil
 	}
 }
@@ -227,6 +230,7 @@ type Catalog struct {
 	UnmergedShards   []UnmergedShard
 	Clocks           Clocks
 	Survival         Survival
+	Revocations      protocol.Revocations
 	Traffic          []protocol.Traffic
 	ResultStores     []ResultStore
 	Gateways         Gateways
@@ -277,6 +281,7 @@ func (c *Catalog) ApplyReusingWorkers(change *Change) *Catalog {
 	next.ChecksReservations = c.ChecksReservations || change.ChecksReservations
 	next.TenantIDsEpoch = cmp.Or(change.TenantIDsEpoch, c.TenantIDsEpoch)
 	next.Traffic = merge(c.Traffic, change.Traffic, getTrafficModel)
+	next.Revocations, _ = c.Revocations.Merge(change.Revocations)
 	next.Survival = cmp.Or(change.Survival, c.Survival)
 	for _, settings := range change.Settings {
 		next.Settings = settings
@@ -376,6 +381,7 @@ func (c *Catalog) Snapshot() *Change {
 		UnmergedShards:     c.UnmergedShards,
 		Clocks:             c.Clocks,
 		Survival:           c.Survival,
+		Revocations:        c.Revocations,
 		Traffic:            c.Traffic,
 		ResultStores:       c.ResultStores,
 		ListedModels:       c.ListedModels,

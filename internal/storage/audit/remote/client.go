@@ -58,7 +58,7 @@ func NewConfig(file *clusterfile.File) (Config, error) {
 	}
 	config := Config{Token: file.AdminToken, Client: &http.Client{
 		Transport: &http.Transport{
-			DialTLSContext:      pki.NewTLSDialer(tlsConfig, connectTimeout),
+			DialTLSContext:      pki.NewTLSDialer(tlsConfig, new(pki.RevocationList), connectTimeout),
 			MaxIdleConnsPerHost: 16,
 			IdleConnTimeout:     10 * time.Second,
 		},
