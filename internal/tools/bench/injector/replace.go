@@ -15,8 +15,12 @@ import (
 	"github.com/floorguard/floorguard/internal/tools/bench/scenario"
 )
 
-// successorDelay is the time for which workers that drain themselves have no successors.
-const successorDelay = 2 * time.Second
+const (
+	// successorDelay is the time for which workers that drain themselves have no successors.
+	successorDelay = 2 * time.Second
+	// exitTimeout exceeds the minute for which a worker keeps a result whose transfer was interrupted.
+	exitTimeout = 90 * time.Second
+)
 
 // replaceWorkers carries out a scenario.ActionReplace. It records no fault, because a replacement excuses nothing.
 func (i *injector) replaceWorkers(ctx context.Context, fault scenario.Fault, nodes []clusterfile.Node, end time.Time) {
@@ -28,6 +32,8 @@ func (i *injector) replaceWorkers(ctx context.Context, fault scenario.Fault, nod
 	label := fmt.Sprintf("replacement of %d workers (%s)", len(names), fault.Target)
 	i.Announce(label)
 	var err error
+	var removal errgroup.Group
+	remove := func() error { return i.removeWorkers(nodes) }
 	switch {
 	case len(nodes) == 0:
 		err = errors.New("the target has no worker of a cluster that bench started")
@@ -36,18 +42,17 @@ func (i *injector) replaceWorkers(ctx context.Context, fault scenario.Fault, nod
 			err = i.DrainWorkers(ctx, names)
 		}
 		if err == nil {
-			err = i.removeWorkers(nodes)
+			removal.Go(remove)
 		}
 	default:
-		var removal errgroup.Group
-		removal.Go(func() error { return i.removeWorkers(nodes) })
+		removal.Go(remove)
 		wait.Sleep(ctx, successorDelay)
-		err = errors.Join(i.startSuccessors(ctx, nodes), removal.Wait())
+		err = i.startSuccessors(ctx, nodes)
 	}
 	if err == nil && time.Now().After(end) {
 		err = errors.New("it outlasted the load")
 	}
-	if err != nil {
+	if err = errors.Join(err, removal.Wait()); err != nil {
 		i.recordError(label, err)
 		return
 	}
@@ -74,9 +79,9 @@ func (i *injector) removeWorkers(nodes []clusterfile.Node) error {
 	for _, node := range nodes {
 		group.Go(func() error {
 			start := time.Now()
-			err := i.Processes.StopNode(node.Name, stopTimeout)
-			if time.Since(start) >= stopTimeout {
-				return fmt.Errorf("%s did not exit within %s of SIGTERM", node.Name, stopTimeout)
+			err := i.Processes.StopNode(node.Name, exitTimeout)
+			if time.Since(start) >= exitTimeout {
+				return fmt.Errorf("%s did not exit within %s of SIGTERM", node.Name, exitTimeout)
 			}
 			return errors.Join(err, os.RemoveAll(node.Argv[slices.Index(node.Argv, "--data-dir")+1]))
 		})
