@@ -35,3 +35,27 @@ func TestRenewedCertificateKeepsItsHosts(t *testing.T) {
 	require.NoError(t, executeCommand(append(renewal, "--output-dir", outputDirectory, "--hosts", "other.invalid")...))
 	requireHosts(outputDirectory, "other.invalid")
 }
+
+func TestRenewedCertificateKeepsItsLimits(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "cluster")
+	require.NoError(t, executeCommand("init", "--dir", directory, "--guard", "g=127.0.0.1:7000"))
+	issue := func(role string, arguments ...string) (pki.Limits, error) {
+		err := executeCommand(append([]string{"cert", "issue", "--cluster", directory, "--role", role, "--name", role + "-1"},
+			arguments...)...)
+		_, limits, _ := pki.ReadScope(filepath.Join(directory, role+"-1", "credentials"))
+		return limits, err
+	}
+	expected := pki.Limits{WorkerNames: []string{"gpu-*"}, Models: []string{"org/a&worker=*", "b é"}}
+	for _, arguments := range [][]string{{"--worker-names", "gpu-*", "--models", "org/a&worker=*,b é"}, nil} {
+		limits, err := issue("worker", arguments...)
+		require.NoError(t, err)
+		require.Equal(t, expected, limits)
+	}
+	limits, err := issue("worker", "--models", "")
+	require.NoError(t, err)
+	require.Equal(t, pki.Limits{WorkerNames: expected.WorkerNames}, limits)
+	_, err = issue("worker", "--worker-names", "gpu-[")
+	require.ErrorContains(t, err, "syntax error in pattern")
+	_, err = issue("gateway", "--models", "sim")
+	require.ErrorContains(t, err, "only a worker's certificate")
+}

@@ -103,7 +103,10 @@ type AdviseRequest struct {
 	Features *Features `protobuf:"bytes,4,opt,name=features,proto3" json:"features,omitempty"`
 	// Set when the rows repeat earlier requests, or are examples of tenant 0, to renew
 	// old answers. Answer it like any other batch; none of its requests will run.
-	Probe         bool `protobuf:"varint,5,opt,name=probe,proto3" json:"probe,omitempty"`
+	Probe bool `protobuf:"varint,5,opt,name=probe,proto3" json:"probe,omitempty"`
+	// All revoked certificates, in a message of their own at the start of a stream and
+	// after each change. A learner should keep their union, and refuse those guards.
+	Revocations   []*Revocation `protobuf:"bytes,6,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +176,68 @@ func (x *AdviseRequest) GetProbe() bool {
 	return false
 }
 
+func (x *AdviseRequest) GetRevocations() []*Revocation {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
+}
+
+// Revocation covers the certificates with a common name that were issued up to a time.
+// A certificate's time of issue is the issued_us in its "floorguard:" URI, or else its notBefore.
+type Revocation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// In Unix microseconds.
+	IssuedUntilUs int64 `protobuf:"varint,2,opt,name=issued_until_us,json=issuedUntilUs,proto3" json:"issued_until_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revocation) Reset() {
+	*x = Revocation{}
+	mi := &file_learner_v1_learner_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revocation) ProtoMessage() {}
+
+func (x *Revocation) ProtoReflect() protoreflect.Message {
+	mi := &file_learner_v1_learner_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
+func (*Revocation) Descriptor() ([]byte, []int) {
+	return file_learner_v1_learner_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Revocation) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Revocation) GetIssuedUntilUs() int64 {
+	if x != nil {
+		return x.IssuedUntilUs
+	}
+	return 0
+}
+
 // AdviseResponse is at most 1 MiB and has one row per row of the request's features.
 // The guard discards a response with a wrong column length or an invalid quantile.
 type AdviseResponse struct {
@@ -195,7 +260,7 @@ type AdviseResponse struct {
 
 func (x *AdviseResponse) Reset() {
 	*x = AdviseResponse{}
-	mi := &file_learner_v1_learner_proto_msgTypes[1]
+	mi := &file_learner_v1_learner_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -207,7 +272,7 @@ func (x *AdviseResponse) String() string {
 func (*AdviseResponse) ProtoMessage() {}
 
 func (x *AdviseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_learner_v1_learner_proto_msgTypes[1]
+	mi := &file_learner_v1_learner_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -220,7 +285,7 @@ func (x *AdviseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdviseResponse.ProtoReflect.Descriptor instead.
 func (*AdviseResponse) Descriptor() ([]byte, []int) {
-	return file_learner_v1_learner_proto_rawDescGZIP(), []int{1}
+	return file_learner_v1_learner_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *AdviseResponse) GetSequence() uint64 {
@@ -300,7 +365,7 @@ type Features struct {
 
 func (x *Features) Reset() {
 	*x = Features{}
-	mi := &file_learner_v1_learner_proto_msgTypes[2]
+	mi := &file_learner_v1_learner_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +377,7 @@ func (x *Features) String() string {
 func (*Features) ProtoMessage() {}
 
 func (x *Features) ProtoReflect() protoreflect.Message {
-	mi := &file_learner_v1_learner_proto_msgTypes[2]
+	mi := &file_learner_v1_learner_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +390,7 @@ func (x *Features) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Features.ProtoReflect.Descriptor instead.
 func (*Features) Descriptor() ([]byte, []int) {
-	return file_learner_v1_learner_proto_rawDescGZIP(), []int{2}
+	return file_learner_v1_learner_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Features) GetTenant() []uint32 {
@@ -400,7 +465,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_learner_v1_learner_proto_msgTypes[3]
+	mi := &file_learner_v1_learner_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +477,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_learner_v1_learner_proto_msgTypes[3]
+	mi := &file_learner_v1_learner_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,7 +490,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_learner_v1_learner_proto_rawDescGZIP(), []int{3}
+	return file_learner_v1_learner_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Feed) GetStartedWorkers() []uint32 {
@@ -465,7 +530,7 @@ type Workers struct {
 
 func (x *Workers) Reset() {
 	*x = Workers{}
-	mi := &file_learner_v1_learner_proto_msgTypes[4]
+	mi := &file_learner_v1_learner_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +542,7 @@ func (x *Workers) String() string {
 func (*Workers) ProtoMessage() {}
 
 func (x *Workers) ProtoReflect() protoreflect.Message {
-	mi := &file_learner_v1_learner_proto_msgTypes[4]
+	mi := &file_learner_v1_learner_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +555,7 @@ func (x *Workers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Workers.ProtoReflect.Descriptor instead.
 func (*Workers) Descriptor() ([]byte, []int) {
-	return file_learner_v1_learner_proto_rawDescGZIP(), []int{4}
+	return file_learner_v1_learner_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Workers) GetWorker() []uint32 {
@@ -553,7 +618,7 @@ type Ends struct {
 
 func (x *Ends) Reset() {
 	*x = Ends{}
-	mi := &file_learner_v1_learner_proto_msgTypes[5]
+	mi := &file_learner_v1_learner_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +630,7 @@ func (x *Ends) String() string {
 func (*Ends) ProtoMessage() {}
 
 func (x *Ends) ProtoReflect() protoreflect.Message {
-	mi := &file_learner_v1_learner_proto_msgTypes[5]
+	mi := &file_learner_v1_learner_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +643,7 @@ func (x *Ends) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ends.ProtoReflect.Descriptor instead.
 func (*Ends) Descriptor() ([]byte, []int) {
-	return file_learner_v1_learner_proto_rawDescGZIP(), []int{5}
+	return file_learner_v1_learner_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Ends) GetWorker() []uint32 {
@@ -655,13 +720,18 @@ var File_learner_v1_learner_proto protoreflect.FileDescriptor
 
 const file_learner_v1_learner_proto_rawDesc = "" +
 	"\n" +
-	"\x18learner/v1/learner.proto\x12\x15floorguard.learner.v1\"\xc7\x01\n" +
+	"\x18learner/v1/learner.proto\x12\x15floorguard.learner.v1\"\x8c\x02\n" +
 	"\rAdviseRequest\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x121\n" +
 	"\x05feeds\x18\x03 \x03(\v2\x1b.floorguard.learner.v1.FeedR\x05feeds\x12;\n" +
 	"\bfeatures\x18\x04 \x01(\v2\x1f.floorguard.learner.v1.FeaturesR\bfeatures\x12\x14\n" +
-	"\x05probe\x18\x05 \x01(\bR\x05probe\"\xfb\x01\n" +
+	"\x05probe\x18\x05 \x01(\bR\x05probe\x12C\n" +
+	"\vrevocations\x18\x06 \x03(\v2!.floorguard.learner.v1.RevocationR\vrevocations\"H\n" +
+	"\n" +
+	"Revocation\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
+	"\x0fissued_until_us\x18\x02 \x01(\x03R\rissuedUntilUs\"\xfb\x01\n" +
 	"\x0eAdviseResponse\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05admit\x18\x02 \x03(\bR\x05admit\x12\x18\n" +
@@ -727,30 +797,32 @@ func file_learner_v1_learner_proto_rawDescGZIP() []byte {
 }
 
 var file_learner_v1_learner_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_learner_v1_learner_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_learner_v1_learner_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_learner_v1_learner_proto_goTypes = []any{
 	(Result)(0),            // 0: floorguard.learner.v1.Result
 	(*AdviseRequest)(nil),  // 1: floorguard.learner.v1.AdviseRequest
-	(*AdviseResponse)(nil), // 2: floorguard.learner.v1.AdviseResponse
-	(*Features)(nil),       // 3: floorguard.learner.v1.Features
-	(*Feed)(nil),           // 4: floorguard.learner.v1.Feed
-	(*Workers)(nil),        // 5: floorguard.learner.v1.Workers
-	(*Ends)(nil),           // 6: floorguard.learner.v1.Ends
+	(*Revocation)(nil),     // 2: floorguard.learner.v1.Revocation
+	(*AdviseResponse)(nil), // 3: floorguard.learner.v1.AdviseResponse
+	(*Features)(nil),       // 4: floorguard.learner.v1.Features
+	(*Feed)(nil),           // 5: floorguard.learner.v1.Feed
+	(*Workers)(nil),        // 6: floorguard.learner.v1.Workers
+	(*Ends)(nil),           // 7: floorguard.learner.v1.Ends
 }
 var file_learner_v1_learner_proto_depIdxs = []int32{
-	4, // 0: floorguard.learner.v1.AdviseRequest.feeds:type_name -> floorguard.learner.v1.Feed
-	3, // 1: floorguard.learner.v1.AdviseRequest.features:type_name -> floorguard.learner.v1.Features
-	6, // 2: floorguard.learner.v1.Feed.ends:type_name -> floorguard.learner.v1.Ends
-	5, // 3: floorguard.learner.v1.Feed.workers:type_name -> floorguard.learner.v1.Workers
-	3, // 4: floorguard.learner.v1.Ends.features:type_name -> floorguard.learner.v1.Features
-	0, // 5: floorguard.learner.v1.Ends.result:type_name -> floorguard.learner.v1.Result
-	1, // 6: floorguard.learner.v1.LearnerService.Advise:input_type -> floorguard.learner.v1.AdviseRequest
-	2, // 7: floorguard.learner.v1.LearnerService.Advise:output_type -> floorguard.learner.v1.AdviseResponse
-	7, // [7:8] is the sub-list for method output_type
-	6, // [6:7] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 0: floorguard.learner.v1.AdviseRequest.feeds:type_name -> floorguard.learner.v1.Feed
+	4, // 1: floorguard.learner.v1.AdviseRequest.features:type_name -> floorguard.learner.v1.Features
+	2, // 2: floorguard.learner.v1.AdviseRequest.revocations:type_name -> floorguard.learner.v1.Revocation
+	7, // 3: floorguard.learner.v1.Feed.ends:type_name -> floorguard.learner.v1.Ends
+	6, // 4: floorguard.learner.v1.Feed.workers:type_name -> floorguard.learner.v1.Workers
+	4, // 5: floorguard.learner.v1.Ends.features:type_name -> floorguard.learner.v1.Features
+	0, // 6: floorguard.learner.v1.Ends.result:type_name -> floorguard.learner.v1.Result
+	1, // 7: floorguard.learner.v1.LearnerService.Advise:input_type -> floorguard.learner.v1.AdviseRequest
+	3, // 8: floorguard.learner.v1.LearnerService.Advise:output_type -> floorguard.learner.v1.AdviseResponse
+	8, // [8:9] is the sub-list for method output_type
+	7, // [7:8] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_learner_v1_learner_proto_init() }
@@ -764,7 +836,7 @@ func file_learner_v1_learner_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_learner_v1_learner_proto_rawDesc), len(file_learner_v1_learner_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
