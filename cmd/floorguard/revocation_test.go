@@ -50,7 +50,7 @@ func TestRevocationClosesOpenConnectionsAndSurvivesARestart(t *testing.T) {
 	load.waitForCompletions(t, 50)
 	require.Empty(t, closed)
 	start := time.Now()
-	require.NotContains(t, c.requireSuccess("cert", "revoke", "--name", "spare"), "warning")
+	c.requireSuccess("cert", "revoke", "--name", "spare")
 	for range servers {
 		select {
 		case <-closed:
@@ -106,9 +106,13 @@ func TestLimitedCertificateRegistersOnlyItsWorkers(t *testing.T) {
 	c.requireSuccess("cert", "issue", "--role", "worker", "--name", "rack", "--worker-names", "rack-*", "--models", "sim")
 	arguments := []string{"worker", "--credentials", filepath.Join(directory, "rack", "credentials"), "--count", "2",
 		"--guards", c.file.FindNode("guard-1").Address, "--slots", "1", "--capacity-rps", "1"}
-	output, err := runCommand(t, append(arguments, "--model", "other")...)
-	require.Error(t, err)
-	require.Contains(t, output, `permits only the models ["sim"], not "other"`)
+	_, err := runCommand(t, append(arguments, "--model", "other")...)
+	require.ErrorContains(t, err, `permits only the models ["sim"], not "other"`)
 	startProcess(t, append(arguments, "--model", "sim")...)
 	c.waitForStatus(hasWorkerState("rack-2", "live"))
+	for name, isWarned := range map[string]bool{"rack-2": true, "rack": false} {
+		output, err := newCommand(t, "cert", "revoke", "--name", name, "--cluster", directory).CombinedOutput()
+		require.NoError(t, err)
+		require.Equal(t, isWarned, strings.Contains(string(output), "warning: no guard had a connection"), "%s", output)
+	}
 }
