@@ -112,12 +112,6 @@ func (c *Config) validate() error {
 	case c.ShutdownTimeout < 0:
 		return fmt.Errorf("--shutdown-timeout is %s, expected 0 or more", c.ShutdownTimeout)
 	}
-	limits := c.Credentials.GetLimits()
-	for _, name := range names {
-		if err := limits.CheckWorker(name, c.Model); err != nil {
-			return err
-		}
-	}
 	for _, address := range c.Guards {
 		if _, _, err := net.SplitHostPort(address); err != nil {
 			return fmt.Errorf("--guards: %w", err)
@@ -127,6 +121,17 @@ func (c *Config) validate() error {
 		return errors.Join(c.Limits.Validate(), c.Backend.Validate())
 	}
 	return errors.Join(c.Limits.Validate(), c.Simulator.Validate())
+}
+
+// checkCertificateLimits reports at the start what the guards would refuse.
+func (c *Config) checkCertificateLimits() error {
+	limits := c.Credentials.GetLimits()
+	for _, name := range c.listWorkerNames() {
+		if err := limits.CheckWorker(name, c.Model); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // validateAddress checks that other nodes can dial the advertised address.

@@ -51,6 +51,9 @@ func Run(ctx context.Context, config Config) error {
 		recorder = writer
 		group.Go(func() error { return writer.Run(serving) })
 	}
+	if err := config.checkCertificateLimits(); err != nil {
+		return err
+	}
 	loop, err := eventloop.NewAdaptive(config.CoalesceInterval)
 	if err != nil {
 		return err
