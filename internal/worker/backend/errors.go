@@ -228,10 +228,11 @@ func (b *Backend) normalizeError(body []byte, status int, model protocol.ModelNa
 	}
 	message := cmp.Or(object["message"].(string), http.StatusText(status))
 	message = message[:min(len(message), 2*maxErrorMessageBytes)]
-	if model.Requested == "" {
+	if model.Requested != "" {
+		message = replaceModelName(message, model.Adapter, model.Requested)
+		message = replaceModelName(message, b.getServerModel(), model.Requested)
+	} else if b.config.Model != "" {
 		message = replaceModelName(message, b.config.Model, b.worker.Model)
-	} else {
-		message = replaceModelName(replaceModelName(message, model.Adapter, model.Requested), b.getServerModel(), model.Requested)
 	}
 	message = cacheSaltPattern.ReplaceAllString(message, "hidden")
 	object["message"] = message[:min(len(message), maxErrorMessageBytes)]
