@@ -58,7 +58,7 @@ func newGateway(ctx context.Context, r *run) *gateway {
 	g := &gateway{run: r, ctx: ctx, endpoint: r.cluster.newEndpoint(pki.RoleGateway), result: newResult(r)}
 	config := lifecycle.Config{
 		Incarnation:     g.endpoint.Incarnation,
-		DecisionTimeout: protocol.MaxAttemptAge,
+		DecisionTimeout: time.Second,
 		MaxWorkerLinks:  r.options.workerCount,
 	}
 	for _, member := range r.cluster.catalog.Load().Members {

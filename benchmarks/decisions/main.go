@@ -19,6 +19,7 @@ type options struct {
 	executable, directory, clusterPath, authorityDirectory string
 	guardCount, shardCount, learnerCount                   int
 
+	floorRate                                                 float64
 	rate                                                      float64
 	warmUp, duration, serviceTime, flushInterval, logInterval time.Duration
 	gatewayCount, workerCount, tenantCount, uuidVersion       int
@@ -48,6 +49,8 @@ func main() {
 		"`directory` of the certificate authority (default: that of the cluster's ca_file)",
 	)
 	flag.Float64Var(&o.rate, "rate", 100_000, "requests a second, over all parts")
+	flag.Float64Var(&o.floorRate, "floor-rate", 0,
+		"the rate from which the floors follow; above it, contracts flood (default: --rate, at most 200000)")
 	flag.DurationVar(
 		&o.warmUp,
 		"warm-up",

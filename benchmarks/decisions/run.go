@@ -134,7 +134,7 @@ func newRun(ctx context.Context, o *options, file *clusterfile.File, credentials
 	for index := o.part; index < o.gatewayCount; index += o.partCount {
 		r.gateways = append(r.gateways, newGateway(ctx, r))
 	}
-	driverCount := max(runtime.GOMAXPROCS(0)/4, 2)
+	driverCount := max(runtime.GOMAXPROCS(0)/2, 2)
 	for gateways := range slices.Chunk(r.gateways, (len(r.gateways)+driverCount-1)/driverCount) {
 		go r.driveGateways(ctx, gateways)
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
@@ -16,6 +17,8 @@ const (
 	modelName = "decisions"
 	// floorShare is a floor as a share of its tenant's rate, so that nearly every window reaches the floor.
 	floorShare = 0.8
+	// maxDefaultFloorRate gives floors of about 100,000 requests/s, which one shard can decide.
+	maxDefaultFloorRate = 200_000
 	// replayShare is the share of attempts that repeat the request ID of a completed request.
 	replayShare = 0.001
 )
@@ -42,7 +45,7 @@ func newWorkload(o *options) *workload {
 			w.tenantTable = append(w.tenantTable, uint16(index))
 		}
 		if index < o.tenantCount/10 {
-			w.floors = append(w.floors, uint32(max(floorShare*share*o.rate, 1)))
+			w.floors = append(w.floors, uint32(max(floorShare*share*cmp.Or(o.floorRate, min(o.rate, maxDefaultFloorRate)), 1)))
 			tenant.Contracts = []config.Contract{
 				{Model: modelName, FloorRPS: w.floors[index], DeadlineMS: uint32(max(8*o.serviceTime.Milliseconds(), 300))},
 			}

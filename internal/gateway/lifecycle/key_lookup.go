@@ -2,6 +2,7 @@ package lifecycle
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -30,12 +31,30 @@ func (r *Request) IsKeyUnchecked() bool {
 // startKeyLookup makes a request that would be shed a lookup, and reports whether it did.
 func (m *Machine) startKeyLookup(request *Request) bool {
 	s := request.session
-	mayTimeOut := len(s.pending.lookups) > 0 && request.deadline-m.now < m.config.DecisionTimeout/2
+	mayTimeOut := s.hasLookupBacklog() && request.deadline-m.now < m.config.DecisionTimeout/2
 	if request.Attempt.GeneratedID || mayTimeOut || !s.lookupQuota.addRequest(request, m.getLookupQuotaLimit(s)) {
 		return false
 	}
 	request.lookup = lookupPending
 	return true
+}
+
+// hasLookupBacklog reports whether key lookups wait for the credit of a leader that answers.
+func (s *session) hasLookupBacklog() bool {
+	return len(s.pending.lookups) > s.credit.getLookupRoom(len(s.pending.bestEffort)) && !s.isStalled()
+}
+
+// shedStaleLookups sheds the requests whose lookups would time out, because the credit has fallen since they began.
+func (m *Machine) shedStaleLookups(s *session) {
+	s.pending.lookups = slices.DeleteFunc(s.pending.lookups, func(request *Request) bool {
+		isWaiting := request.phase == phaseUndecided && request.session == s
+		if !isWaiting || request.deadline-m.now > m.getCreditWait() {
+			return !isWaiting
+		}
+		request.lookup = lookupNone // Its key stays unchecked.
+		m.finishRequest(request, EndShed)
+		return true
+	})
 }
 
 // getLookupQuotaLimit returns the count of lookups that the credit lets the leader answer in half of DecisionTimeout.
