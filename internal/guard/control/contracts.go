@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -52,14 +53,10 @@ func (s *ContractSpec) check() error {
 	return nil
 }
 
-// buildContract returns the contract without a reservation. previous, which may be nil, is the one that it replaces.
-func (s *ContractSpec) buildContract(
-	next *catalog.Catalog,
-	key catalog.Contract,
-	previous *catalog.Contract,
-) catalog.Contract {
+// buildContract returns the contract without its reservation, weights or default concurrency.
+func (s *ContractSpec) buildContract(tenant protocol.TenantID, model protocol.ModelID) catalog.Contract {
 	contract := catalog.Contract{
-		Tenant: key.Tenant, Model: key.Model, FloorRPS: s.FloorRPS, FloorTokens: s.FloorTokens, Deadline: s.Deadline,
+		Tenant: tenant, Model: model, FloorRPS: s.FloorRPS, FloorTokens: s.FloorTokens, Deadline: s.Deadline,
 		MaxRequestBytes:  cmp.Or(s.MaxRequestBytes, catalog.DefaultMaxRequestBytes),
 		MaxRequestTokens: s.MaxRequestTokens, FloorBytesPerSecond: s.FloorBytesPerSecond,
 		MaxConcurrency: s.MaxConcurrency, MinOutputTokensPerSecond: s.MinOutputTokensPerSecond,
@@ -70,20 +67,30 @@ func (s *ContractSpec) buildContract(
 		return contract
 	}
 	contract.BurstTokens = cmp.Or(s.Burst, DefaultBurstSeconds*s.FloorTokens)
-	if contract.MaxConcurrency == 0 {
-		contract.MaxConcurrency = computeConcurrency(next.GetModel(key.Model), &contract, previous)
-	}
 	return contract
 }
 
-// computeConcurrency returns a token floor's default max_concurrency. It is stored, so that the contract's limits
-// change only with an apply. Without live capacity, it keeps the limit of previous.
-func computeConcurrency(model *catalog.Model, contract, previous *catalog.Contract) uint32 {
-	if model == nil || model.LiveCapacityTokens == 0 {
-		return max(cmp.Or(previous, contract).MaxConcurrency, 1)
+// setDefaultConcurrency gives each token floor without a max_concurrency the slots that the scheduler would protect for
+// it. The result is stored, so that its limits change only with an apply. Without live capacity, it keeps that in existing.
+func setDefaultConcurrency(current *catalog.Catalog, existing *catalog.Plan, contracts []catalog.Contract) {
+	budgets := map[protocol.ModelID]catalog.SlotBudget{}
+	for index := range contracts {
+		contract := &contracts[index]
+		if !contract.IsTokenFloor() || contract.MaxConcurrency != 0 {
+			continue
+		}
+		model := current.GetModel(contract.Model)
+		if model.LiveCapacityTokens == 0 {
+			contract.MaxConcurrency = max(cmp.Or(existing.FindContract(contract.Tenant, contract.Model), contract).MaxConcurrency, 1)
+			continue
+		}
+		budget, found := budgets[model.ID]
+		if !found {
+			budget = catalog.NewSlotBudget(model, contracts)
+			budgets[model.ID] = budget
+		}
+		contract.MaxConcurrency = uint32(max(budget.GetReserve(contract), math.Ceil(budget.GetShare(contract)), 1))
 	}
-	budget := catalog.NewSlotBudget(model, nil)
-	return budget.GetDefaultConcurrency(contract)
 }
 
 // buildContracts returns all contracts after the change, also those that start later.
@@ -102,8 +109,7 @@ func buildContracts(current *catalog.Catalog, change *catalog.Change, specs []Te
 			if err := spec.check(); err != nil {
 				return nil, fmt.Errorf("tenant %q, model %q: %w", tenant.Name, spec.Model, err)
 			}
-			key := catalog.Contract{Tenant: ids[index], Model: ensureModel(current, change, spec.Model)}
-			contracts = append(contracts, spec.buildContract(current, key, existing.FindContract(key.Tenant, key.Model)))
+			contracts = append(contracts, spec.buildContract(ids[index], ensureModel(current, change, spec.Model)))
 		}
 	}
 	if !prune {
@@ -124,6 +130,7 @@ func buildContracts(current *catalog.Catalog, change *catalog.Change, specs []Te
 			contract.Weights = next.GetTokenWeights(next.GetModel(contract.Model).Name)
 		}
 	}
+	setDefaultConcurrency(next, &existing, contracts)
 	return contracts, nil
 }
 

@@ -72,6 +72,8 @@ func TestDefaultsOfATokenFloor(t *testing.T) {
 	require.EqualValues(t, 100_000, contract.BurstTokens)
 	require.EqualValues(t, 16+8, contract.MaxConcurrency, "half of the slots, and two standard deviations")
 	require.Equal(t, catalog.DefaultTokenWeights, contract.Weights)
+	require.NoError(t, c.applyContracts(control.ContractSpec{FloorTokens: 10_000}, control.ContractSpec{FloorRPS: 200}))
+	require.EqualValues(t, 16, c.catalog.Plans.GetLatest().Contracts[0].MaxConcurrency, "no slot is left for a margin")
 }
 
 func TestContractPassesItsCapacityOnAtItsEnd(t *testing.T) {

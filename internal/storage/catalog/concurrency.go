@@ -48,12 +48,6 @@ func (b *SlotBudget) splitConcurrency(contract *Contract) (share, margin, rest f
 	return share, margin, rest
 }
 
-// GetDefaultConcurrency returns the slot share and the margin of a contract without a MaxConcurrency, rounded up.
-func (b *SlotBudget) GetDefaultConcurrency(contract *Contract) uint32 {
-	share, margin, _ := b.splitConcurrency(contract)
-	return uint32(min(math.Ceil(share+margin), math.MaxInt32/4))
-}
-
 // GetShare returns the contract's slot share: the mean count of slots that its floor needs.
 func (b *SlotBudget) GetShare(contract *Contract) float64 {
 	return b.model.GetPoolFraction(contract) * float64(b.model.LiveSlots)
