@@ -72,8 +72,12 @@ same ports, keys and history, and each omitted size keeps its previous value.`,
 		"half of slots / service time",
 		"requests per second that each worker declares",
 	)
-	addCount(&options.CapacityTokens, "capacity-tokens-per-second", "that of --capacity-rps typical requests, or none with --backend",
-		"weighted tokens per second that each worker declares")
+	addCount(
+		&options.CapacityTokens,
+		"capacity-tokens-per-second",
+		"that of --capacity-rps typical requests, or none with --backend",
+		"weighted tokens per second that each worker declares",
+	)
 	flags.Float64Var(
 		&options.ServiceTimeMS,
 		"service-time-ms",

@@ -70,7 +70,10 @@ func sumContracts(contracts []catalog.Contract) map[protocol.TenantID]Allowance 
 		sum := allowances[contract.Tenant]
 		sum.FloorRPS += getRequestRate(&contract)
 		sum.MaxRequestBytes = max(sum.MaxRequestBytes, int64(contract.MaxRequestBytes))
-		sum.Connections += max(1+int64(float64(contract.FloorRPS)*contract.Deadline.Seconds()), int64(contract.MaxConcurrency))
+		sum.Connections += max(
+			1+int64(float64(contract.FloorRPS)*contract.Deadline.Seconds()),
+			int64(contract.MaxConcurrency),
+		)
 		sum.DemandBytes += int64(min(computeDemand(&contract), maxDemandBytes))
 		allowances[contract.Tenant] = sum
 	}

@@ -82,8 +82,12 @@ func checkGatewayMemory(before, after *catalog.Catalog, gateways []guard.Gateway
 	}
 	for _, shortage := range listMemoryShortages(after, gateways) {
 		if shortage.DemandBytes > previousDemands[shortage.tenant.ID] {
-			return fmt.Errorf("tenant %q: %s; set a lower floor_bytes_per_second, max_request_bytes, floor_rps or max_concurrency, "+
-				"or give the gateways more memory or --in-floor-bytes", shortage.tenant.Name, shortage)
+			return fmt.Errorf(
+				"tenant %q: %s; set a lower floor_bytes_per_second, max_request_bytes, floor_rps or max_concurrency, "+
+					"or give the gateways more memory or --in-floor-bytes",
+				shortage.tenant.Name,
+				shortage,
+			)
 		}
 	}
 	return nil

@@ -81,7 +81,10 @@ func setDefaultConcurrency(current *catalog.Catalog, existing *catalog.Plan, con
 		}
 		model := current.GetModel(contract.Model)
 		if model.LiveCapacityTokens == 0 {
-			contract.MaxConcurrency = max(cmp.Or(existing.FindContract(contract.Tenant, contract.Model), contract).MaxConcurrency, 1)
+			contract.MaxConcurrency = max(
+				cmp.Or(existing.FindContract(contract.Tenant, contract.Model), contract).MaxConcurrency,
+				1,
+			)
 			continue
 		}
 		budget, found := budgets[model.ID]

@@ -18,7 +18,10 @@ func (c *cluster) applyContracts(contracts ...control.ContractSpec) error {
 	var specs []control.TenantSpec
 	for index, contract := range contracts {
 		contract.Model, contract.Deadline = "sim", time.Second
-		specs = append(specs, control.TenantSpec{Name: "t" + strconv.Itoa(index), Contracts: []control.ContractSpec{contract}})
+		specs = append(
+			specs,
+			control.TenantSpec{Name: "t" + strconv.Itoa(index), Contracts: []control.ContractSpec{contract}},
+		)
 	}
 	for {
 		if err := c.step(control.ApplyTenants(specs, true)); !errors.Is(err, control.ErrDeferred) {

@@ -129,7 +129,11 @@ func (t *Contract) GetReservedBurst() int64 {
 func (w *TokenWeights) ToMap() map[string]float64 {
 	const scale = TokenWeightScale
 	return map[string]float64{
-		"input": float64(w.Input) / scale, "cached_input": float64(w.CachedInput) / scale, "output": float64(w.Output) / scale,
+		"input": float64(
+			w.Input,
+		) / scale,
+		"cached_input": float64(w.CachedInput) / scale,
+		"output":       float64(w.Output) / scale,
 	}
 }
 

@@ -192,7 +192,9 @@ func (t *aggregate) checkDenials(report *Report, tenantIndex int, limits *balanc
 		index := limits.getIndex(denial.window)
 		sentCount := sort.Search(len(charges), func(index int) bool { return charges[index].sentAt > denial.decidedBy })
 		closedCount, _ := slices.BinarySearch(closeTimes, denial.sentAt)
-		reservedBurst := int64(float64(limits.burst/costScale)*float64(limits.minGains[index])/float64(limits.floor)) * costScale
+		reservedBurst := int64(
+			float64(limits.burst/costScale)*float64(limits.minGains[index])/float64(limits.floor),
+		) * costScale
 		if min(budgets[index], reservedBurst+earlierCosts[index]) > sentCosts[sentCount] &&
 			sentCount-closedCount < tenant.MaxConcurrency {
 			missedCounts[index]++
