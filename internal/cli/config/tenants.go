@@ -57,7 +57,8 @@ type Contract struct {
 	// FloorBytesPerSecond is the rate of bodies for which gateways reserve memory.
 	FloorBytesPerSecond uint32 `yaml:"floor_bytes_per_second,omitempty" json:"floor_bytes_per_second,omitempty"`
 	MaxConcurrency      uint32 `yaml:"max_concurrency,omitempty" json:"max_concurrency,omitempty"`
-	MinOutputRate       uint32 `yaml:"min_output_tokens_per_second,omitempty" json:"min_output_tokens_per_second,omitempty"`
+
+	MinOutputRate uint32 `yaml:"min_output_tokens_per_second,omitempty" json:"min_output_tokens_per_second,omitempty"`
 	// Overflow is OverflowSpill or OverflowReject.
 	Overflow string    `yaml:"overflow,omitempty" json:"overflow,omitempty"`
 	StartsAt time.Time `yaml:"starts_at,omitempty" json:"starts_at,omitzero"`

@@ -58,6 +58,14 @@ func TestErrorsNameTheLineAndCause(t *testing.T) {
 		contract + "floor_rps: 1\n        burst: 2": `line 7: tenant "a": burst 2 exceeds floor_rps 1`,
 		contract + "model: other":                   `line 6: mapping key "model" already defined at line 4`,
 
+		contract + "floor_rps: 1\n        floor_tokens_per_second: 1":                         `line 7: tenant "a": a contract has either`,
+		contract + "floor_tokens_per_second: 2\n        burst: 1":                             `line 7: tenant "a": burst 1 is below`,
+		contract + "floor_rps: 1\n        max_concurrency: 0":                                 `line 7: max_concurrency must be positive`,
+		contract + "floor_rps: 1\n        overflow: queue":                                    `line 7: tenant "a": overflow must be spill or reject`,
+		contract + "floor_rps: 1\n        starts_at: soon":                                    `line 7: `,
+		contract + "floor_rps: 1\n        starts_at: 2027-02-01T00:00:00.5Z":                  `starts_at must be a whole second`,
+		contract + "floor_rps: 1\n        starts_at: 2027-02-01\n        ends_at: 2027-02-01": `line 8: tenant "a": ends_at`,
+
 		contract + "floor_rps: 1\n      - model: sim": `line 7: tenant "a" has a second contract`,
 
 		"tenants:\n- name: a\n- name: b\n- name: a": `line 4: duplicate tenant "a", first defined on line 2`,

@@ -71,7 +71,7 @@ func (s *ContractSpec) buildContract(tenant protocol.TenantID, model protocol.Mo
 }
 
 // setDefaultConcurrency gives each token floor without a max_concurrency the slots that the scheduler would protect for
-// it. The result is stored, so that its limits change only with an apply. Without live capacity, it keeps that in existing.
+// it. The result is stored, so that its limits change only with an apply. Without live capacity, it keeps the old one.
 func setDefaultConcurrency(current *catalog.Catalog, existing *catalog.Plan, contracts []catalog.Contract) {
 	budgets := map[protocol.ModelID]catalog.SlotBudget{}
 	for index := range contracts {

@@ -56,7 +56,7 @@ type Counts struct {
 }
 
 func (c *Counts) add(other *Counts) {
-	c.TokenCounts.Add(other.TokenCounts)
+	c.Add(other.TokenCounts)
 	c.Offered += other.Offered
 	c.Admitted += other.Admitted
 	c.Refused += other.Refused
@@ -363,7 +363,7 @@ func (w *windowState) addOffered(count uint64, added protocol.FloorCounts) {
 func (w *windowState) addOutcome(next *event, now protocol.Time) {
 	timeliness := next.outcome.GetTimeliness(next.outcome.GetLatency(next.arrival, now), w.contract.Deadline)
 	w.row.Open--
-	w.row.TokenCounts.Add(w.contract.CountTokens(next.size, &next.outcome))
+	w.row.Add(w.contract.CountTokens(next.size, &next.outcome))
 	switch timeliness {
 	case protocol.OnTime:
 		w.row.OnTime++

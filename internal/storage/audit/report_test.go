@@ -2,6 +2,7 @@ package audit_test
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -221,6 +222,52 @@ func computeTotals(t *testing.T, history *audittest.History) audit.Counts {
 	require.NoError(t, err)
 	require.Len(t, report.Contracts, 1)
 	return report.Contracts[0].Counts
+}
+
+func TestReportOfATokenFloor(t *testing.T) {
+	history := audittest.NewHistory(1, 1, 1, 5)
+	contract := history.Catalog.Plans[0].Contracts[0]
+	contract.FloorRPS, contract.ReservedRPS, contract.FloorTokens, contract.MaxConcurrency = 0, 0, 100, 4
+	contract.MinOutputTokensPerSecond, contract.Weights = 10, catalog.TokenWeights{
+		Input:       1000,
+		CachedInput: 100,
+		Output:      4000,
+	}
+	history.AppendChange(&catalog.Change{Time: history.Catalog.Time, PlansVersion: history.Catalog.PlansVersion + 1,
+		Plans: catalog.Plans{{From: audittest.Start, Contracts: []catalog.Contract{contract}}}})
+	shard, arrival := history.Shards[0], getTime(0.5)
+	for id := protocol.DecisionID(1); id <= 2; id++ {
+		stream := newCompletion(id)
+		stream.Outcome.CachedTokens, stream.Outcome.FirstToken = 1, 100*time.Millisecond
+		stream.Outcome.Execution = 499*time.Millisecond + time.Duration(id)*time.Millisecond // 4 tokens in 400 or 401 ms
+		shard.AppendEntry(
+			arrival,
+			gatewayRecord,
+			newDecision(id, 1, protocol.Assured, fmt.Sprint(id), arrival),
+			newAssign(id),
+			stream,
+		)
+	}
+	for index, cause := range []protocol.Code{protocol.CodeOverloaded, protocol.CodeCapacityShortfall} {
+		refusal := newDecision(protocol.DecisionID(3+index), 1, protocol.BestEffort, "refused", arrival)
+		refusal.Cause = cause
+		shard.AppendEntry(arrival, gatewayRecord, refusal)
+	}
+	shard.AppendEntry(getTime(1.5), gatewayRecord, &record.Counts{Counts: protocol.Counts{
+		From: audittest.Start, Through: audittest.Start, Shed: []protocol.Shed{
+			{Window: audittest.Start, Tenant: 1, Model: 1, Cause: protocol.CodeGuardUnavailable, Count: 3},
+			{Window: audittest.Start, Tenant: 1, Model: 1, Cause: protocol.CodeOverloaded, Count: 50},
+		},
+	}})
+	totals := computeTotals(t, history)
+	require.Equal(
+		t,
+		[]uint64{57, 2, 1, 3},
+		[]uint64{totals.Offered, totals.Assured, totals.FloorMissed, totals.FloorUnknown},
+	)
+	require.Equal(t, catalog.TokenCounts{
+		PromptTokens: 6, CachedTokens: 2, CompletionTokens: 10, WeightedTokens: 44.2, RatedStreams: 2, SlowStreams: 1,
+	}, totals.TokenCounts)
 }
 
 func TestReportCountsShedsAgainstTheFloor(t *testing.T) {

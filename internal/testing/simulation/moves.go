@@ -41,10 +41,12 @@ func (s *simulation) observeRedirects(reply *protocol.ShardReply) {
 		if update.IsRedirected {
 			s.result.Redirects++
 		}
-		if s.Bug == DropRedirectCounts {
+		switch s.Bug {
+		case DropRedirectCounts:
 			update.Redirect = protocol.Redirect{Sequence: update.Redirect.Sequence}
-		} else if s.Bug == DropHandover {
+		case DropHandover:
 			update.Redirect.Handover = ""
+		default:
 		}
 	}
 }

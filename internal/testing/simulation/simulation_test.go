@@ -201,10 +201,12 @@ func TestInjectedBugsAreFound(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			drawScenario := simulation.DrawScenario
-			if injected.bug == simulation.DropRedirectCounts || injected.bug == simulation.SealWithoutRequestIDs {
+			switch injected.bug {
+			case simulation.DropRedirectCounts, simulation.SealWithoutRequestIDs:
 				drawScenario = simulation.DrawMoveScenario
-			} else if injected.bug == simulation.DropHandover {
+			case simulation.DropHandover:
 				drawScenario = simulation.DrawTokenScenario
+			default:
 			}
 			for seed := range uint64(maxSeedCount) {
 				scenario := drawScenario(seed)

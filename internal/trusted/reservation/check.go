@@ -152,7 +152,8 @@ func correct(published, next *catalog.Catalog, change *catalog.Change) {
 	setPlans(published, next, change, plans)
 	models := sumCapacity(next)
 	for index, model := range models {
-		models[index].LiveCapacityRPS, models[index].LiveCapacityTokens = capacity[model.ID].Requests, capacity[model.ID].Tokens
+		models[index].LiveCapacityRPS = capacity[model.ID].Requests
+		models[index].LiveCapacityTokens = capacity[model.ID].Tokens
 	}
 	setModels(published, change, models, plans)
 }

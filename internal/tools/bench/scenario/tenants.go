@@ -76,6 +76,7 @@ func (g *Group) setContract(tenant *history.Tenant, floor int) {
 	}
 	getShare := func(sum int) int { return (sum*floor + g.FloorTokens - 1) / g.FloorTokens }
 	tenant.FloorTokens, tenant.MaxConcurrency = floor, getShare(g.MaxConcurrency)
-	tenant.MaxPromptTokens, tenant.MaxOutputTokens = g.PromptTokens.Max+g.PaddingBytes+maxEnvelopeTokens, g.OutputTokens.Max
+	tenant.MaxPromptTokens = g.PromptTokens.Max + g.PaddingBytes + maxEnvelopeTokens
+	tenant.MaxOutputTokens = g.OutputTokens.Max
 	tenant.Burst = cmp.Or(getShare(g.Burst), control.DefaultBurstSeconds*floor)
 }
