@@ -48,7 +48,9 @@ func newContractNode() *Node {
 	node.router = newRouter(node)
 	node.router.Catalog.Publish(new(catalog.Catalog).Apply(&catalog.Change{
 		Version: 1, Tenants: []catalog.Tenant{{ID: 1, Name: "acme"}}, Models: []catalog.Model{{ID: 1, Name: "sim"}},
-		PlansVersion: 1, Plans: catalog.Plans{{Contracts: []catalog.Contract{{Tenant: 1, Model: 1}}}},
+		PlansVersion: 1, Plans: catalog.Plans{{Contracts: []catalog.Contract{
+			{Tenant: 1, Model: 1, FloorTokens: 1, MinOutputTokensPerSecond: 1},
+		}}},
 	}), protocol.FrameCatalogSnapshot, nil)
 	return node
 }
@@ -74,6 +76,9 @@ func scrapeContracts(t *testing.T, node *Node, summaries ...*stats.Summary) map[
 func buildContractSummary(factor uint64) *stats.Summary {
 	totals := stats.ContractTotals{
 		FloorMissed: factor, FloorUnknown: 2 * factor, Conforming: 3 * factor, DeadlineMissed: 4 * factor,
+		Tokens: catalog.TokenCounts{
+			PromptTokens: 6, CachedTokens: 7, CompletionTokens: 8, WeightedTokens: 9.5, RatedStreams: 10, SlowStreams: 11,
+		},
 	}
 	return &stats.Summary{Contracts: []stats.Contract{{Tenant: 1, Model: 1, Totals: totals, Overdue: 5}}}
 }
@@ -81,7 +86,8 @@ func buildContractSummary(factor uint64) *stats.Summary {
 func TestContractMetricsSumEveryCountOverShards(t *testing.T) {
 	assert.Equal(t, map[*prometheus.Desc]float64{
 		floorMissedDesc: 2, floorUnknownDesc: 4, conformingDesc: 6, deadlineMissedDesc: 8, overdueDesc: 10,
-		missedAgeDesc: 0, unknownAgeDesc: 0,
+		missedAgeDesc: 0, unknownAgeDesc: 0, promptTokensDesc: 12, cachedTokensDesc: 14, completionTokensDesc: 16,
+		weightedTokensDesc: 19, ratedStreamsDesc: 20, slowStreamsDesc: 22,
 	}, scrapeContracts(t, newContractNode(), buildContractSummary(1), buildContractSummary(1)))
 }
 
