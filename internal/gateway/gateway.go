@@ -14,10 +14,13 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/floorguard/floorguard/internal/base/wait"
 	"github.com/floorguard/floorguard/internal/gateway/allowance"
@@ -304,6 +307,7 @@ func newGateway(peers context.Context, config Config, endpoint string) (*gateway
 			Lineage:     transport.NewFollowerTracker(),
 		},
 	}
+	hostName, _, _ := strings.Cut(endpoint, " ")
 	cores := min(runtime.GOMAXPROCS(0), maxThrottleCores)
 	g.server = httpserver.Server{
 		Handler:               g,
@@ -342,6 +346,8 @@ func newGateway(peers context.Context, config Config, endpoint string) (*gateway
 			MaxPredialedWorkers: maxPredialedWorkers,
 			Name:                config.Name,
 			Endpoint:            endpoint,
+			Host:                uint32(xxh3.HashString(hostName)),
+			MeasureContention:   new(contentionMeter).measureContention,
 			Memory:              memory,
 			Unreported:          config.Unreported.Windows,
 		},

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/base/wait"
+	"github.com/floorguard/floorguard/internal/net/eventloop"
 )
 
 const (
@@ -17,8 +18,6 @@ const (
 	// acceptsPerYield bounds the time for which accepting keeps a processor from the event loop. Each response that
 	// is delayed meanwhile makes an HTTP/1.1 client open another connection.
 	acceptsPerYield = 32
-	// deferredAcceptInterval separates the accepts of heavy sources while mustDeferHeavyAccepts.
-	deferredAcceptInterval = time.Millisecond
 	// maxCloseDelay limits the wait of CloseListener, which a flood could prolong.
 	maxCloseDelay = time.Second
 )
@@ -32,15 +31,16 @@ func (s *Server) isAboveSoftLimit() bool { return s.GetConnectionCount() > s.get
 // getHeavyLimit returns the count of connections from which those of heavy sources wait to be accepted.
 func (s *Server) getHeavyLimit() int { return s.MaxConnections - s.MaxConnections/16 }
 
+// getKeepAliveLimit returns the count of connections of accounts with floors above which those close after a response.
+// So their idle connections never fill the server, and need not be evicted.
+func (s *Server) getKeepAliveLimit() int { return s.MaxConnections - max(s.MaxConnections/8, 1) }
+
 // acceptConns accepts until the listener is closed. isHeavy says that it is the listener of heavy sources.
 func (s *Server) acceptConns(listener net.Listener, isHeavy bool) {
 	limit, evictionDelay := s.MaxConnections, acceptRetryDelay
 	if isHeavy {
 		limit, evictionDelay = s.getHeavyLimit(), heavyEvictionDelay
 	}
-	stale := make(chan *Conn, s.MaxConnections)
-	defer close(stale)
-	go startStaleConns(stale)
 	for acceptCount := 1; ; acceptCount++ {
 		raw, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -66,24 +66,12 @@ func (s *Server) acceptConns(listener net.Listener, isHeavy bool) {
 				s.evictConnections(isHeavy)
 			}
 		}
-		s.startConn(conn, stale)
-		if isHeavy && s.mustDeferHeavyAccepts() {
-			time.Sleep(deferredAcceptInterval)
-		} else if acceptCount%acceptsPerYield == 0 {
+		conn.socket.SetPriority(conn.chooseFirstPriority())
+		conn.start()
+		if acceptCount%acceptsPerYield == 0 {
 			runtime.Gosched()
 		}
 	}
-}
-
-// mustDeferHeavyAccepts reports whether reserved connections need the time that accepting from heavy sources takes.
-// Those sources share one accept queue, so all must be background sources.
-func (s *Server) mustDeferHeavyAccepts() bool {
-	if !s.Loop.IsPreferredDelayed() {
-		return false
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.sources.areAllHeavyBackground()
 }
 
 // CloseListener closes the listener of Serve once no connection waits to be accepted, since the kernel resets those.
@@ -105,6 +93,17 @@ func hasWaitingConns(listener net.Listener) bool {
 	return err == nil && length > 0
 }
 
+// chooseFirstPriority returns the queue of a connection's first request, whose tenant is unknown. The kernel's accept
+// queue is first in, first out, so after a pause it begins with thousands of requests that are already late.
+func (c *Conn) chooseFirstPriority() eventloop.Priority {
+	if c.source.isHeavy.Load() {
+		return eventloop.PriorityLow
+	} else if age, _ := c.socket.MeasureInputAge(); c.server.StaleAge > 0 && age >= c.server.StaleAge {
+		return eventloop.PriorityLow
+	}
+	return eventloop.PriorityNormal
+}
+
 // addConn registers a new connection, unless limit connections are open.
 func (s *Server) addConn(conn *Conn, limit int) bool {
 	s.mutex.Lock()
@@ -118,7 +117,6 @@ func (s *Server) addConn(conn *Conn, limit int) bool {
 	conn.source = s.sources.addConnection(getSourceKey(conn.socket.RemoteAddr()), s.getHeavyThreshold())
 	// While heavy sources fill the server, they alone pay for new connections.
 	conn.isTemporary = s.isAboveSoftLimit() && (conn.source.isHeavy.Load() || len(s.sources.heavy) == 0)
-	conn.socket.SetPriority(conn.choosePriority())
 	return true
 }
 

@@ -99,6 +99,7 @@ type Conn struct {
 	// closesFully says that no input is expected after the last response, so the close need not linger.
 	closesFully           bool
 	isInFloor, isReserved bool
+	hasFloor              bool // its account has one
 	isRemoved             bool // from the server's counts
 	// writeTracker is that of the open exchange, or nil. The responses of unflushedTrackers end in output.
 	writeTracker      *WriteTracker
@@ -154,6 +155,7 @@ func (c *Conn) close() {
 	c.mutex.Lock()
 	wasRemoved := c.isRemoved
 	c.closed, c.isRemoved = true, true
+	c.setHasFloorLocked(false)
 	c.mutex.Unlock()
 	if !wasRemoved {
 		c.server.removeConn(c)

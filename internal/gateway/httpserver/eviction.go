@@ -12,6 +12,10 @@ import (
 // One that has sent nothing is left to ReadTimeout, because its request may wait for a retransmission.
 const minHeavyEvictionAge = 5 * time.Second
 
+// minFloorEvictionAge is how long a connection of an account with a floor must have been idle to be closed. An in-floor
+// request could cross the close.
+const minFloorEvictionAge = time.Minute
+
 type evictionCandidate struct {
 	conn  *Conn
 	phase phase
@@ -19,24 +23,28 @@ type evictionCandidate struct {
 }
 
 // evictConnections closes connections of the account that is furthest above its reserved count.
-// Those with an accepted request count only once they are nearly all, and never for a heavy source. It closes none if
+// Those with an accepted request count only once little else is left, and never for a heavy source. It closes none if
 // that account has many connections, each with a request that only waits for its turn, which a close would reset.
 func (s *Server) evictConnections(isForHeavySource bool) {
 	byAccount := make(map[*Account][]evictionCandidate)
 	acceptedByAccount := make(map[*Account][]evictionCandidate)
-	acceptedCount := 0
+	protectedCount := 0
 	for _, conn := range s.listConnections() {
 		phase, since := conn.getPhase()
 		if isForHeavySource && (phase == phaseAccepted || time.Duration(s.elapsed.Load())-since < minHeavyEvictionAge) {
 			continue
 		}
 		account, group := conn.socket.account.Load(), byAccount
+		if phase == phaseIdle && account.ReservedConnections.Load() > 0 && s.getElapsed()-since < minFloorEvictionAge {
+			protectedCount++
+			continue
+		}
 		if conn.getListener() != nil {
-			group, acceptedCount = acceptedByAccount, acceptedCount+1
+			group, protectedCount = acceptedByAccount, protectedCount+1
 		}
 		group[account] = append(group[account], evictionCandidate{conn, phase, since})
 	}
-	if !isForHeavySource && acceptedCount >= s.getHeavyLimit() {
+	if !isForHeavySource && protectedCount >= s.getHeavyLimit() {
 		byAccount = acceptedByAccount
 	}
 	getExcess := func(account *Account) int64 {

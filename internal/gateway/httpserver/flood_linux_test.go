@@ -47,12 +47,3 @@ func TestHeavySourceDoesNotDelayAnotherSourcesConnection(t *testing.T) {
 		time.Millisecond,
 	)
 }
-
-func (f *fixture) countOpenRequests() (count int) {
-	for _, conn := range f.listConnections() {
-		if conn.getListener() != nil {
-			count++
-		}
-	}
-	return count
-}

@@ -29,8 +29,18 @@ func (c *Conn) chargeConnection(account *Account) {
 		account.connectionCount.Add(1)
 		c.socket.account.Store(account)
 		c.isInFloor = false
+		c.setHasFloorLocked(account.ReservedConnections.Load() > 0)
 		c.updateReservationLocked()
 	}
+}
+
+func (c *Conn) setHasFloorLocked(hasFloor bool) {
+	if hasFloor && !c.hasFloor {
+		c.server.floorConnectionCount.Add(1)
+	} else if !hasFloor && c.hasFloor {
+		c.server.floorConnectionCount.Add(-1)
+	}
+	c.hasFloor = hasFloor
 }
 
 // SetInFloor records the class of the current request: a connection that carried an in-floor one
@@ -61,9 +71,7 @@ func (c *Conn) choosePriority() eventloop.Priority {
 	switch {
 	case c.isReserved:
 		return eventloop.PriorityPreferred
-	case c.source.isBackground():
-		return eventloop.PriorityBackground
-	case c.failed || c.source.isHeavy.Load():
+	case c.failed:
 		return eventloop.PriorityLow
 	}
 	return eventloop.PriorityNormal
@@ -71,5 +79,6 @@ func (c *Conn) choosePriority() eventloop.Priority {
 
 // isSurplus reports whether the connection must close after the current response.
 func (c *Conn) isSurplus() bool {
-	return c.isTemporary && !c.isReserved && c.server.isAboveSoftLimit()
+	return c.isTemporary && !c.isReserved && c.server.isAboveSoftLimit() ||
+		c.hasFloor && int(c.server.floorConnectionCount.Load()) > c.server.getKeepAliveLimit()
 }

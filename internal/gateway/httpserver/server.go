@@ -81,7 +81,8 @@ type Server struct {
 	// shared is the account of the HTTP/2 connections that have carried the requests of several.
 	shared Account
 
-	connectionCount atomic.Int64
+	// floorConnectionCount counts the connections with Conn.hasFloor.
+	connectionCount, floorConnectionCount atomic.Int64
 	// These count the HTTP/2 connections that have more input than their last turn could read.
 	reservedBacklogCount, otherBacklogCount atomic.Int64
 

@@ -346,10 +346,11 @@ func TestPacerSpacesWorkAndRefusesPastTheLongestDelay(t *testing.T) {
 
 func TestOneUnreadRequestDoesNotBlockEviction(t *testing.T) {
 	f := startServer(t, time.Minute)
-	f.handler.accounts[1].ReservedConnections.Store(100)
-	for range f.MaxConnections - 1 {
+	for range f.getSoftLimit() {
 		f.connect(formatPost("/", "Account: 1\r\n", "a")).requireResponse(200, "a")
 	}
+	f.connect(formatPost("/hold", "Account: 1\r\n", "a"))
+	require.Eventually(t, func() bool { return f.countOpenRequests() == 1 }, time.Minute, time.Millisecond)
 	f.blockRounds.Lock()
 	f.Loop.RequestRound()
 	time.Sleep(acceptRetryDelay) // The loop reaches the end of its round.
@@ -360,4 +361,13 @@ func TestOneUnreadRequestDoesNotBlockEviction(t *testing.T) {
 	for _, c := range clients {
 		c.requireResponse(400, "")
 	}
+}
+
+func (f *fixture) countOpenRequests() (count int) {
+	for _, conn := range f.listConnections() {
+		if conn.getListener() != nil {
+			count++
+		}
+	}
+	return count
 }

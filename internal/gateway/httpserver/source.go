@@ -42,20 +42,6 @@ type sourceTable struct {
 // getExcess returns the count by which the source's unreserved connections exceed its reserved ones.
 func (s *source) getExcess() int { return s.connectionCount - 2*int(s.reservedCount.Load()) }
 
-// isBackground reports whether the source is heavy and has no reserved connection. With one it may
-// be a proxy, any of whose connections can carry an in-floor request.
-func (s *source) isBackground() bool { return s.isHeavy.Load() && s.reservedCount.Load() == 0 }
-
-// areAllHeavyBackground reports false without a heavy source, because a former one's connections may still be queued.
-func (t *sourceTable) areAllHeavyBackground() bool {
-	for _, from := range t.heavy {
-		if !from.isBackground() {
-			return false
-		}
-	}
-	return len(t.heavy) > 0
-}
-
 // getHeavyThreshold returns the excess above which a source is heavy. It is low, because that state costs nothing
 // without a flood, and because a flood's connections from before the change remain in the first queue.
 func (s *Server) getHeavyThreshold() int { return min(max(s.MaxConnections/64, 16), 256) }

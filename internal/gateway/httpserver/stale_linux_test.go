@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
+
+	"github.com/floorguard/floorguard/internal/net/eventloop"
 )
 
 func TestOnlyAConnectionWithOldInputIsDeferred(t *testing.T) {
@@ -18,24 +20,19 @@ func TestOnlyAConnectionWithOldInputIsDeferred(t *testing.T) {
 	require.NoError(t, err)
 	defer func() { require.NoError(t, listener.Close()) }()
 	f.address = listener.Addr().String()
-	stale := make(chan *Conn, 1)
-	acceptAfterDelay := func(staleAge time.Duration) *client {
-		c := f.connect(formatPost("/", "", "body"))
+	acceptAfterDelay := func(staleAge time.Duration) eventloop.Priority {
+		f.connect(formatPost("/", "", "body"))
 		time.Sleep(100 * time.Millisecond)
 		raw, err := listener.Accept()
 		require.NoError(t, err)
-		conn, err := newConn(f.Server, raw)
+		conn, err := newConn(&Server{Loop: f.Loop, StaleAge: staleAge}, raw)
 		require.NoError(t, err)
-		require.True(t, f.addConn(conn, f.MaxConnections))
-		(&Server{StaleAge: staleAge}).startConn(conn, stale)
-		return c
+		defer func() { require.NoError(t, conn.socket.Close()) }()
+		conn.source = new(source)
+		return conn.chooseFirstPriority()
 	}
-	acceptAfterDelay(time.Hour).requireResponse(200, "body")
-	deferred := acceptAfterDelay(50 * time.Millisecond)
-	require.Len(t, stale, 1)
-	close(stale)
-	startStaleConns(stale)
-	deferred.requireResponse(200, "body")
+	require.Equal(t, eventloop.PriorityNormal, acceptAfterDelay(time.Hour))
+	require.Equal(t, eventloop.PriorityLow, acceptAfterDelay(50*time.Millisecond))
 }
 
 // ageHandler passes each request to onBody after its body has been read.

@@ -11,7 +11,8 @@ import (
 
 // The headroom controller limits the processor time that best-effort requests take from a gateway. Its input is how long
 // requests wait between the kernel and the gateway, which rises whether the time goes to requests, to streams, to other
-// processes or to the host. Its output is a limit on recent best-effort work, which tenants share max-min fairly.
+// processes or to the host. The waits of streams' tokens, and those at other gateways of the host, count too.
+// Its output is a limit on recent best-effort work, which tenants share max-min fairly.
 // journal/gateway-headroom.md has the measurements.
 
 const (
@@ -23,7 +24,8 @@ const (
 	waitMeanTime   = 50 * time.Millisecond
 	priorWaitCount = 4
 	// workDecayTime is the time constant of the work, and the least time in which the limit changes by a factor of e.
-	workDecayTime = 100 * time.Millisecond
+	workDecayTime           = 100 * time.Millisecond
+	contentionCheckInterval = 100 * time.Millisecond
 	// limitStepInterval is the least time between two changes of the limit.
 	limitStepInterval = 2 * time.Millisecond
 
@@ -72,6 +74,11 @@ type headroomController struct {
 	limit        float64
 	workByTenant map[protocol.TenantID]decayingSum
 	nextExpiry   time.Duration
+	// hostPressure has the gateways that compete with this one for cores.
+	hostPressure protocol.RecentPressure
+	// isContended is the result of Config.MeasureContention, which is called again from nextContentionCheck.
+	isContended         bool
+	nextContentionCheck time.Duration
 }
 
 // recordWait takes the time for which a request's head has waited.
@@ -92,7 +99,11 @@ func (m *Machine) updateWorkLimit() {
 	if elapsed < limitStepInterval {
 		return
 	}
-	urgentPressure := c.contractWaits.getPressure(m.now)
+	urgentPressure := max(
+		c.contractWaits.getPressure(m.now),
+		float64(c.hostPressure.Get(m.now))/protocol.PressureScale,
+		min(float64(m.outputDelay)/float64(MaxOutputDelay), maxWaitPressure),
+	)
 	pressure := max(urgentPressure, c.allWaits.getPressure(m.now))
 	work := c.work.decayTo(m.now, workDecayTime)
 	if pressure <= 1 && c.limit == 0 {
@@ -114,6 +125,24 @@ func (m *Machine) updateWorkLimit() {
 			return m.now-sum.updatedAt > expiryInterval
 		})
 	}
+}
+
+// getSharedPressure returns ShardRequest.Pressure: the part of the contracts' pressure that this gateway's own shedding
+// has not removed. A gateway with mostly in-floor requests has little to shed, and the scheduler gives it no more time
+// than its neighbors. If it is merely busy, or stopped by a hypervisor, their shedding would not help it.
+func (m *Machine) getSharedPressure() protocol.Pressure {
+	c := &m.headroom
+	excess := c.contractWaits.getPressure(m.now) - 1
+	if excess <= 0 || m.config.MeasureContention == nil {
+		return 0
+	}
+	if m.now >= c.nextContentionCheck {
+		c.isContended, c.nextContentionCheck = m.config.MeasureContention(), m.now+contentionCheckInterval
+	}
+	if !c.isContended {
+		return 0
+	}
+	return protocol.Pressure(excess * protocol.PressureScale)
 }
 
 // takeHeadroom counts a best-effort request with a body of byteCount bytes, and reports false instead if it must be shed.

@@ -46,6 +46,10 @@ type Config struct {
 	// Name, Endpoint and Memory are only reported to the guards.
 	Name, Endpoint string
 	Memory         protocol.InFloorMemory
+	// Host is ShardRequest.Host. MeasureContention, unless nil, reports whether the process has waited for cores
+	// since its previous call.
+	Host              uint32
+	MeasureContention func() (isContended bool)
 	// Unreported is GetUnreportedWindows of the run in the previous epoch, if any.
 	Unreported UnreportedWindows
 }

@@ -186,6 +186,7 @@ func (m *Machine) HandleReply(now time.Duration, reply *protocol.ShardReply) {
 	}
 	s.credit.granted = m.loss.scaleCredit(int(reply.Credit))
 	s.weight = int(reply.Weight)
+	m.headroom.hostPressure.Record(m.now, reply.HostPressure)
 	m.recordUnheldKeys(reply.UnheldKeys)
 	s.counter.acknowledge(reply.CountedThrough)
 	if !s.restatement.isComplete() {
@@ -291,6 +292,7 @@ func (m *Machine) sendBatch(s *session) {
 		!m.hasSendableItems(s) && !hasWaitingAttempts && s.restatement.isComplete() && !s.hasAttemptToResend()
 	s.needsBatch = false
 	batch.Delay = m.delay.peak
+	batch.Host, batch.Pressure = m.config.Host, m.getSharedPressure()
 	batch.RoundTrip = s.roundTrip
 	batch.QueueDelay, batch.Demand = s.credit.getDelay(m.uptime), s.getDemand(used)
 	batch.Synchronized = s.synchronized

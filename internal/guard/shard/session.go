@@ -16,6 +16,7 @@ type session struct {
 	decidedBelow     uint64        // from its latest batch
 	echoedBarrier    uint64        // from its latest batch
 	delay, roundTrip time.Duration // from its latest batch
+	host             uint32        // from its latest batch
 	synchronized     bool          // the gateway has restated all its holds in this epoch
 	broken           bool          // this epoch had a gap
 	expired          bool
@@ -35,6 +36,7 @@ type sessionTable struct {
 	expiredReceivedAt map[protocol.Incarnation]time.Duration
 	barrier           uint64 // see protocol.ShardReply.Barrier
 	issuer            creditIssuer
+	hostPressures     hostPressures
 	nextWeightUpdate  time.Duration
 	nextRouteReview   time.Duration
 }
@@ -70,7 +72,8 @@ func (t *sessionTable) acceptRequest(request *Request, isUsable bool, elapsed ti
 	current.load.itemCount += len(request.Attempts) + len(request.Reports)
 	current.credit.addBatch(&request.ShardRequest)
 	current.echoedBarrier = request.Barrier
-	current.delay = request.Delay
+	current.delay, current.host = request.Delay, request.Host
+	t.hostPressures.record(&request.ShardRequest, elapsed)
 	current.roundTrip = request.RoundTrip
 	current.via, current.lastReceivedAt = request.Via, elapsed
 	t.markDirty(current)
@@ -100,6 +103,7 @@ func (t *sessionTable) flushReplies(elapsed time.Duration) {
 	for _, to := range t.dirty {
 		reply := &to.reply
 		reply.FanIn = t.getFanIn(to)
+		reply.HostPressure = t.hostPressures.getPressure(to.host, elapsed)
 		reply.Credit, reply.Barrier = uint32(to.credit.granted), t.barrier
 		if gateway := t.log.ledger.FindGateway(reply.Gateway); gateway != nil {
 			reply.CountedThrough = gateway.CountedThrough

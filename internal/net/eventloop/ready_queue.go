@@ -2,7 +2,6 @@ package eventloop
 
 import (
 	"runtime"
-	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -22,16 +21,12 @@ const (
 	PriorityPreferred
 	PriorityNormal
 	PriorityLow
-	// PriorityBackground gets as many, except while Loop.IsPreferredDelayed.
-	PriorityBackground
 	priorityCount
 )
 
 const (
 	// socketsPerRound, for each processor, keeps a round to a few milliseconds.
 	socketsPerRound = 64
-	// minBackgroundSocketsPerRound, for each processor, lets PriorityBackground advance under any load.
-	minBackgroundSocketsPerRound = 4
 	// maxRecentInputAge is the wait up to which input counts as recent.
 	maxRecentInputAge = 15 * time.Millisecond
 )
@@ -57,16 +52,11 @@ func (s *Socket) HasRecentInput() bool {
 	return time.Since(s.loop.start)-time.Duration(s.inputNotBefore.Load()) <= maxRecentInputAge
 }
 
-// IsPreferredDelayed reports whether the last round left PriorityPreferred input waiting that is no longer recent.
-func (l *Loop) IsPreferredDelayed() bool { return l.waiting.isPreferredDelayed.Load() }
-
 // readyQueues hold the sockets that wait for a handler call, in the order of their events.
 type readyQueues struct {
 	queues [priorityCount][]*Socket
 	// heads are the indexes of the first waiting sockets.
 	heads [priorityCount]int
-	// isPreferredDelayed is Loop.IsPreferredDelayed. Only take sets it.
-	isPreferredDelayed atomic.Bool
 }
 
 // add queues the socket, unless it is queued. Its input arrived after notBefore.
@@ -85,9 +75,6 @@ func (r *readyQueues) take(ready []*Socket) (_ []*Socket, hasBacklog bool) {
 		if Priority(priority) != PriorityPeer && len(taken) > socketsPerRound {
 			taken = taken[:min(len(taken), socketsPerRound*runtime.GOMAXPROCS(0))]
 		}
-		if Priority(priority) == PriorityBackground && r.isPreferredDelayed.Load() {
-			taken = taken[:min(len(taken), minBackgroundSocketsPerRound*runtime.GOMAXPROCS(0))]
-		}
 		readBudget := getReadBudget(Priority(priority), len(taken))
 		for _, socket := range taken {
 			socket.isQueued, socket.roundBudget, ready = false, readBudget, append(ready, socket)
@@ -97,10 +84,6 @@ func (r *readyQueues) take(ready []*Socket) (_ []*Socket, hasBacklog bool) {
 			remaining := copy(queue, queue[r.heads[priority]:])
 			clear(queue[remaining:])
 			r.queues[priority], r.heads[priority] = queue[:remaining], 0
-		}
-		if Priority(priority) == PriorityPreferred {
-			remaining := r.queues[priority][r.heads[priority]:]
-			r.isPreferredDelayed.Store(len(remaining) > 0 && !remaining[0].HasRecentInput())
 		}
 		hasBacklog = hasBacklog || len(r.queues[priority]) > 0
 	}

@@ -4,7 +4,6 @@ import (
 	"runtime"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -30,36 +29,6 @@ func TestBacklogDelaysOnlyItsOwnPriority(t *testing.T) {
 		require.Equal(t, round < 4, hasBacklog)
 		peers = nil
 	}
-}
-
-func TestBackgroundYieldsOnlyToADelayedPreferredBacklog(t *testing.T) {
-	roundSize := socketsPerRound * runtime.GOMAXPROCS(0)
-	loop := &Loop{start: time.Now().Add(-time.Minute)}
-	takeRound := func(preferredCount int, notBefore time.Duration) (counts [priorityCount]int) {
-		loop.waiting = readyQueues{}
-		for priority, count := range []int{PriorityPreferred: preferredCount, roundSize, roundSize, roundSize} {
-			for range count {
-				socket := &Socket{loop: loop}
-				socket.SetPriority(Priority(priority))
-				loop.waiting.add(socket, notBefore)
-			}
-		}
-		ready, _ := loop.waiting.take(nil)
-		for _, socket := range ready {
-			counts[socket.priority.Load()]++
-		}
-		return counts
-	}
-	expected := [priorityCount]int{PriorityPreferred: roundSize, roundSize, roundSize, roundSize}
-	require.Equal(t, expected, takeRound(roundSize, 0), "no backlog")
-	require.Equal(t, expected, takeRound(roundSize+1, time.Hour), "recent input")
-	require.False(t, loop.IsPreferredDelayed())
-
-	expected[PriorityBackground] = minBackgroundSocketsPerRound * runtime.GOMAXPROCS(0)
-	require.Equal(t, expected, takeRound(roundSize+1, 0))
-	require.True(t, loop.IsPreferredDelayed())
-	_, hasBacklog := loop.waiting.take(nil)
-	require.False(t, hasBacklog || loop.IsPreferredDelayed())
 }
 
 func TestBulkSocketsShareOneReadBudget(t *testing.T) {

@@ -75,6 +75,9 @@ type ShardRequest struct {
 	DecidedBelow uint64
 	// Delay is the gateway's recent mean of the wait for its processor plus the round trip to a leader.
 	Delay time.Duration
+	// Host is a hash of the gateway's host name. Pressure is 0 unless its contracts wait because it competes for cores.
+	Host     uint32
+	Pressure Pressure
 	// RoundTrip is the smoothed time from a batch to its reply in this session.
 	RoundTrip time.Duration
 	// QueueDelay is the latest such time, or the age of the oldest unacknowledged batch if that is longer.
@@ -112,6 +115,8 @@ func (r *ShardRequest) Code(c *codec.Coder) {
 	codec.Flags(c, &r.Synchronized)
 	codec.Uint(c, &r.DecidedBelow)
 	codec.Duration(c, &r.Delay)
+	codec.Uint(c, &r.Host)
+	codec.Uint(c, &r.Pressure)
 	codec.Duration(c, &r.RoundTrip)
 	codec.Duration(c, &r.QueueDelay)
 	codec.Uint(c, &r.Demand)
@@ -515,6 +520,8 @@ type ShardReply struct {
 	// Weight, from 1 to MaxWeight, is the gateway's weight for load balancers.
 	// At least half of the gateways have MaxWeight.
 	Weight uint8
+	// HostPressure is the highest recent ShardRequest.Pressure from the gateway's host.
+	HostPressure Pressure
 	// UnheldKeys are those of queued tickets whose gateways are silent or gone. Such a ticket fails unless
 	// a retry takes it over, so a gateway does not shed that retry. Each is repeated for as long as that holds.
 	UnheldKeys []RequestKey
@@ -533,6 +540,7 @@ func (r *ShardReply) Code(c *codec.Coder) {
 	r.FanIn.Code(c)
 	codec.Uint(c, &r.Credit)
 	codec.Uint(c, &r.Weight)
+	codec.Uint(c, &r.HostPressure)
 	codec.SliceFunc(c, &r.UnheldKeys, func(c *codec.Coder, key *RequestKey) { codec.Array(c, key[:]) })
 	codec.Slice(c, &r.Updates)
 	codec.Slice(c, &r.Usage)
