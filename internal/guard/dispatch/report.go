@@ -4,45 +4,45 @@ import (
 	"slices"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/base/prefetch"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 const (
 	// maxFeedEvents bounds the starts, and the ends, between calls of TakeFeed.
-	maxFeedEvents = 1 << 16
+	maxFeedEvents        = 1 << 16
+	feedPrefetchDistance = 2
 	// feedWorkersInterval is the time between feeds that restate every worker's load.
 	feedWorkersInterval = 200 * time.Millisecond
 )
 
 type feedBuffer struct {
 	protocol.Feed
-	// The lengths in the previous feed, to allocate each list once.
-	startCount, endCount int
-	workersDueAt         protocol.Time
+	workersDueAt protocol.Time
 }
 
-// appendEvent returns a new, zero element of events, or nil if there is no room.
-func appendEvent[T any](events *[]T, previousCount int) *T {
+// appendEvent returns a new element of events with any content, or nil if there is no room.
+func appendEvent[T any](events *[]T) *T {
 	count := len(*events)
 	if count == maxFeedEvents {
 		return nil
 	}
-	if count == cap(*events) {
-		*events = slices.Grow(*events, previousCount+previousCount/4+1)
+	*events = slices.Grow(*events, 1)[:count+1]
+	if later := count + feedPrefetchDistance; later < cap(*events) {
+		prefetch.Value(&(*events)[:later+1][later])
 	}
-	*events = (*events)[:count+1]
 	return &(*events)[count]
 }
 
 func (b *feedBuffer) addStart(w *worker) {
-	start := appendEvent(&b.Starts, b.startCount)
+	start := appendEvent(&b.Starts)
 	if start != nil {
 		*start = protocol.JobStart{Worker: w.id, Assigned: uint32(w.assigned)}
 	}
 }
 
 func (b *feedBuffer) addEnd(job *Job, outcome *protocol.Outcome) {
-	end := appendEvent(&b.Ends, b.endCount)
+	end := appendEvent(&b.Ends)
 	if end == nil {
 		return
 	}
@@ -55,12 +55,10 @@ func (b *feedBuffer) addEnd(job *Job, outcome *protocol.Outcome) {
 	end.Outcome = *outcome
 }
 
-// TakeFeed returns the events since the previous call. The caller owns the result.
+// TakeFeed returns the events since the previous call. Starts and Ends are valid until the next call of any method.
 func (s *Scheduler) TakeFeed(now protocol.Time) protocol.Feed {
 	feed := s.assigned.feed.Feed
-	s.assigned.feed.Feed = protocol.Feed{}
-	s.assigned.feed.startCount = len(feed.Starts)
-	s.assigned.feed.endCount = len(feed.Ends)
+	s.assigned.feed.Feed = protocol.Feed{Starts: feed.Starts[:0], Ends: feed.Ends[:0]}
 	if now < s.assigned.feed.workersDueAt {
 		return feed
 	}

@@ -163,7 +163,8 @@ func TestFeedAndDemand(t *testing.T) {
 		Starts: []protocol.JobStart{{Worker: 1, Assigned: 1}, {Worker: 1, Assigned: 2}},
 		Ends:   []protocol.JobEnd{{Worker: 1, Assigned: 1, AssignedAtStart: 1, Features: first.Features, Outcome: outcome}},
 	}, s.TakeFeed(testEpoch))
-	assert.Zero(t, s.TakeFeed(testEpoch))
+	next := s.TakeFeed(testEpoch)
+	assert.Zero(t, len(next.Starts)+len(next.Ends)+len(next.Workers))
 	s.Submit(testEpoch, newJob(bestEffortTenant, testEpoch))
 	demand := s.GetDemand()
 	require.Len(t, demand, 1)

@@ -22,10 +22,12 @@ func (p *prefetcher) prefetchRequests(later []*Request) {
 		prefetch.Value(later[3])
 	}
 	if len(later) > 2 {
+		prefetch.Slice(later[2].Delivered)
 		prefetch.Value(p.sessions.byGateway[later[2].Gateway])
 		prefetch.Value(p.ledger.FindGateway(later[2].Gateway))
 	}
 	if len(later) > 1 {
+		p.ledger.PrefetchUnsettled(later[1].Delivered)
 		if next := p.sessions.byGateway[later[1].Gateway]; next != nil {
 			// These are the updates that appendZero does not prefetch.
 			updates := next.reply.Updates[len(next.reply.Updates):cap(next.reply.Updates)]

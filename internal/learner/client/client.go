@@ -156,7 +156,7 @@ func (c *Client) startCall(now time.Duration, to *link, isActive bool) {
 	}
 }
 
-// Publish queues feed, which the caller must not modify afterwards. It is sent with the next message, and
+// Publish copies the events of feed, and retains its Workers. They are sent with the next message, and
 // dropped for a learner that does not keep up. Publish never blocks, and any goroutine may call it.
 func (c *Client) Publish(feed protocol.Feed) {
 	if feed.Workers != nil {
@@ -167,7 +167,7 @@ func (c *Client) Publish(feed protocol.Feed) {
 	// A preferred learner that is avoided keeps training, to be current when it is restored.
 	usableCount := 0
 	for _, link := range c.links {
-		link.queueFeed(feed)
+		link.queueFeed(&feed)
 		if link.isUsable() {
 			if usableCount++; usableCount == maxFedLinks {
 				return

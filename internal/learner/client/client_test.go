@@ -187,7 +187,7 @@ func TestHungLearnerIsReplacedAndRestored(t *testing.T) {
 	assert.Positive(t, client.GetStatistics().TimedOut)
 	link := client.links[0]
 	link.mutex.Lock()
-	assert.LessOrEqual(t, link.feedRowCount, maxQueuedFeedRows)
+	assert.LessOrEqual(t, link.feeds.countRows(), maxQueuedFeedRows)
 	link.mutex.Unlock()
 
 	learners[0].isHung.Store(false)

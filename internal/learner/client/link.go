@@ -34,18 +34,18 @@ type link struct {
 	logger                 *slog.Logger
 	isConnected, isAvoided atomic.Bool
 	// A send on started passes call to the stream's goroutine, and its result on finished passes it back.
-	call     call
-	started  chan struct{}
-	finished chan error
+	call       call
+	started    chan struct{}
+	finished   chan error
+	takenFeeds feedQueue // owned by the stream's goroutine
 
 	// The fields below are owned by the caller of Client.Propose.
 	isCalling bool
 	calledAt  time.Duration
 	failure   error // why the learner is avoided
 
-	mutex        sync.Mutex // protects the fields below
-	feeds        []protocol.Feed
-	feedRowCount int
+	mutex sync.Mutex // protects the fields below
+	feeds feedQueue
 }
 
 func newLink(config *Config, address string) *link {
@@ -89,29 +89,52 @@ func (l *link) setFailure(err error) {
 	l.isAvoided.Store(err != nil)
 }
 
+// feedQueue has the unsent events, in buffers that it reuses. The first feed ends with the latest Feed.Workers.
+type feedQueue [2]protocol.Feed
+
+func (q *feedQueue) countRows() int {
+	return len(q[0].Workers) + len(q[0].Starts) + len(q[0].Ends) + len(q[1].Starts) + len(q[1].Ends)
+}
+
+func (q *feedQueue) reset() {
+	for index := range q {
+		q[index] = protocol.Feed{Starts: q[index].Starts[:0], Ends: q[index].Ends[:0]}
+	}
+}
+
+func appendEvents(to, from *protocol.Feed) {
+	to.Starts, to.Ends = append(to.Starts, from.Starts...), append(to.Ends, from.Ends...)
+}
+
 // queueFeed drops the queued feeds when the queue is full: recent events are worth more.
-func (l *link) queueFeed(feed protocol.Feed) {
-	rowCount := 1 + len(feed.Workers) + len(feed.Starts) + len(feed.Ends)
+func (l *link) queueFeed(feed *protocol.Feed) {
+	rowCount := len(feed.Workers) + len(feed.Starts) + len(feed.Ends)
 	if !l.isConnected.Load() || rowCount > maxQueuedFeedRows {
 		return
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.feedRowCount+rowCount > maxQueuedFeedRows {
-		l.feeds, l.feedRowCount = nil, 0
+	if l.feeds.countRows()+rowCount > maxQueuedFeedRows {
+		l.feeds.reset()
 	}
-	l.feeds, l.feedRowCount = append(l.feeds, feed), l.feedRowCount+rowCount
+	first, second := &l.feeds[0], &l.feeds[1]
+	if appendEvents(second, feed); feed.Workers != nil {
+		appendEvents(first, second)
+		first.Workers, second.Starts, second.Ends = feed.Workers, second.Starts[:0], second.Ends[:0]
+	}
 }
 
 func (l *link) hasFeed() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return len(l.feeds) > 0
+	return l.feeds.countRows() > 0
 }
 
-func (l *link) takeFeeds() (feeds []protocol.Feed) {
+// takeFeeds returns the queued feeds, which are valid until its next call.
+func (l *link) takeFeeds() []protocol.Feed {
+	l.takenFeeds.reset()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	feeds, l.feeds, l.feedRowCount = l.feeds, nil, 0
-	return feeds
+	l.feeds, l.takenFeeds = l.takenFeeds, l.feeds
+	return l.takenFeeds[:]
 }

@@ -21,6 +21,8 @@ func (s *State) Prefetch(records []record.Record) {
 			s.PrefetchAccount(next.Attempt.Tenant, next.Attempt.Model)
 		case *record.Outcome:
 			s.PrefetchTicketIndex(next.Ticket)
+		case *record.Delivery:
+			s.PrefetchUnsettled(next.Tickets)
 		}
 	}
 	for _, next := range records {
@@ -37,6 +39,17 @@ func (s *State) Prefetch(records []record.Record) {
 		s.PrefetchOutcome(index)
 	}
 	s.prefetchKeys, s.prefetchIndexes = keys, indexes
+}
+
+// PrefetchUnsettled loads the unsettled tickets that most probably have the first of ids.
+func (s *State) PrefetchUnsettled(ids []protocol.DecisionID) {
+	const maxCount = 64
+	for _, id := range ids[:min(len(ids), maxCount)] {
+		if index := *s.unsettledByID.getHead(uint64(id)); index != noIndex {
+			prefetch.Value(s.unsettled.get(index))
+			prefetch.Value(&s.unsettledByID.next[index])
+		}
+	}
 }
 
 // PrefetchAccount loads the start of the first account that FindAccount compares.
