@@ -29,15 +29,16 @@ const (
 		`"tool_calls":[]},"logprobs":null,"finish_reason":"length"}],` + usage + `,"prompt_logprobs":null}`
 )
 
+var embedding = `{"object":"embedding","index":0,"embedding":[` + strings.Repeat("-0.012345678,", 1535) + `0.5]}`
+
 // startBackend serves the workload's responses, at little cost of its own.
 func startBackend(ctx context.Context, w *workload) *httptest.Server {
 	var engines []engine
 	for start := time.Now(); len(engines) == 0 || len(engines) < engineCount && !w.isBatched; {
 		engines = append(engines, startEngine(ctx, start.Add(time.Duration(len(engines))*tokenInterval/engineCount)))
 	}
-	vector := `{"object":"embedding","index":0,"embedding":[` + strings.Repeat("-0.012345678,", 1535) + `0.5]}`
 	embeddings := fmt.Appendf(nil, `{%s,"object":"list","data":[%s],`+usage+`}`,
-		identity, strings.Repeat(vector+",", w.embeddingsBytes/len(vector))+vector, 50, 0)
+		identity, strings.Repeat(embedding+",", w.countInputs()-1)+embedding, 50, 0)
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /health", func(http.ResponseWriter, *http.Request) {})
 	mux.HandleFunc("POST /v1/embeddings", func(writer http.ResponseWriter, request *http.Request) {

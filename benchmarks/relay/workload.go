@@ -47,14 +47,17 @@ var workloads = []workload{
 	{name: "stream", connectionCount: 2000, proxyProcessCount: 2, isStream: true, promptBytes: 225},
 	{name: "stream-light", connectionCount: 32, isStream: true, isBatched: true, promptBytes: 225},
 	{name: "large-request", connectionCount: 8, promptBytes: 1_000_000},
-	{name: "large-response", connectionCount: 2, promptBytes: 225, embeddingsBytes: 10_000_000},
+	{name: "large-response", connectionCount: 2, embeddingsBytes: 10_000_000},
 	{name: "capacity", isCapacity: true},
 }
+
+func (w *workload) countInputs() int { return w.embeddingsBytes/len(embedding) + 1 }
 
 func (w *workload) buildRequest() (path, body string) {
 	prompt := strings.Repeat("word ", w.promptBytes/len("word "))
 	if w.embeddingsBytes > 0 {
-		return "/v1/embeddings", fmt.Sprintf(`{"model":%q,"input":%q}`, model, prompt)
+		return "/v1/embeddings", fmt.Sprintf(`{"model":%q,"input":[%s"word"]}`,
+			model, strings.Repeat(`"word",`, w.countInputs()-1))
 	}
 	tokenCount := unaryTokens
 	if w.isStream {

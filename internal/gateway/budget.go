@@ -4,6 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/floorguard/floorguard/internal/base/bufferpool"
 	"github.com/floorguard/floorguard/internal/gateway/allowance"
 	"github.com/floorguard/floorguard/internal/gateway/httpserver"
 	"github.com/floorguard/floorguard/internal/gateway/lifecycle"
@@ -167,6 +168,7 @@ func (c *charge) demote() {
 
 // ReleaseBody implements lifecycle.Output. The request keeps only its overhead.
 func (g *gateway) ReleaseBody(request *lifecycle.Request) {
+	bufferpool.Release(request.Body)
 	c := &request.Attachment.(*exchange).charge
 	c.add(requestOverheadBytes-c.byteCount, 0)
 	c.byteCount = requestOverheadBytes

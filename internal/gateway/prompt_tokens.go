@@ -8,6 +8,8 @@ import (
 	"unicode"
 	"unicode/utf16"
 	"unicode/utf8"
+
+	"github.com/floorguard/floorguard/internal/base/jsonscan"
 )
 
 // The gateway has no tokenizer. Its count of prompt tokens decides whether a contract covers a request, so it is below
@@ -19,6 +21,13 @@ const (
 	// firstCJK to lastCJK are kana, ideographs and Hangul, with their punctuation.
 	firstCJK, lastCJK = 0x3000, 0xD7FF
 )
+
+// tokenCursor counts the tokens of the values that it passes.
+type tokenCursor struct {
+	jsonscan.Cursor
+	// multibyteTokens is protocol.RequestSize.MultibyteTokens of the text that countTokens has passed.
+	multibyteTokens int
+}
 
 // textKind says which strings of a JSON value the model reads.
 type textKind uint8
@@ -89,26 +98,26 @@ func classifyField(key string) textKind {
 
 // countMessageTokens is countTokens for the array of a chat's messages.
 // earlierReasoningCount is the part of tokenCount in the reasoning before the last user message.
-func (c *jsonCursor) countMessageTokens() (tokenCount, earlierReasoningCount int) {
+func (c *tokenCursor) countMessageTokens() (tokenCount, earlierReasoningCount int) {
 	var reasoningCount int
-	for c.enter(); c.nextItem(); {
-		if c.peek() != '{' {
+	for c.Enter(); c.NextItem(); {
+		if c.Peek() != '{' {
 			tokenCount += c.countTokens(contentText)
 			continue
 		}
 		var messageCount, messageReasoningCount int
 		var isUser, hasOtherRole bool
-		for c.enter(); c.nextItem(); {
-			key, _ := c.readKey()
-			c.peek()
-			start := c.offset
+		for c.Enter(); c.NextItem(); {
+			key, _ := c.ReadKey()
+			c.Peek()
+			start := c.Offset
 			if kind := classifyField(key); kind == reasoningText {
 				messageReasoningCount += c.countTokens(kind)
 			} else {
 				messageCount += c.countTokens(kind)
 			}
 			if strings.EqualFold(key, "role") {
-				isUser = c.text[start:c.offset] == `"user"`
+				isUser = c.Text[start:c.Offset] == `"user"`
 				hasOtherRole = hasOtherRole || !isUser
 			}
 		}
@@ -122,36 +131,36 @@ func (c *jsonCursor) countMessageTokens() (tokenCount, earlierReasoningCount int
 }
 
 // countTokens moves past the next value, a prompt or a part of one, and returns a lower estimate of its tokens.
-func (c *jsonCursor) countTokens(kind textKind) (tokenCount int) {
-	switch first := c.peek(); {
+func (c *tokenCursor) countTokens(kind textKind) (tokenCount int) {
+	switch first := c.Peek(); {
 	case kind == noText, first == 't', first == 'f', first == 'n':
-		c.skipValue()
+		c.SkipValue()
 		return 0
 	case first == '"':
-		tokenCount, multibyteCount := countTextTokens(c.readString())
+		tokenCount, multibyteCount := countTextTokens(c.ReadString())
 		if kind == labelText && tokenCount <= maxLabelTokens {
 			return 0
 		}
 		c.multibyteTokens += multibyteCount
 		return tokenCount
 	case first == '[':
-		for c.enter(); c.nextItem(); {
+		for c.Enter(); c.NextItem(); {
 			tokenCount += c.countTokens(kind)
 		}
 		return tokenCount
 	case first == '{':
-		for c.enter(); c.nextItem(); {
+		for c.Enter(); c.NextItem(); {
 			if kind == allText {
 				tokenCount += c.countTokens(allText) // the key
 				tokenCount += c.countTokens(allText)
 			} else {
-				key, _ := c.readKey()
+				key, _ := c.ReadKey()
 				tokenCount += c.countTokens(classifyField(key))
 			}
 		}
 		return max(tokenCount, 1) // An image, a sound or a file takes a count that only the model knows.
 	default: // a token ID
-		c.skipValue()
+		c.SkipValue()
 		return 1
 	}
 }
@@ -163,7 +172,11 @@ func countTextTokens(text string) (tokenCount, multibyteCount int) {
 	followsSpace := true
 	for len(text) > 0 {
 		if text[0] < utf8.RuneSelf && text[0] != '\\' {
-			byteCount, plainWordCount := countPlainWords(text, followsSpace)
+			byteCount, plainWordCount := countPlainWords(text[:min(len(text), jsonscan.LongRunBytes)], followsSpace)
+			if byteCount == jsonscan.LongRunBytes {
+				runBytes, runWordCount := jsonscan.SkipASCII(text[byteCount-1:])
+				byteCount, plainWordCount = byteCount+runBytes, plainWordCount+runWordCount
+			}
 			if byteCount > 0 {
 				weight += byteCount
 				wordCount += plainWordCount

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"github.com/floorguard/floorguard/internal/base/bufferpool"
 	"github.com/floorguard/floorguard/internal/gateway/lifecycle"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
@@ -222,6 +223,8 @@ func formatLocation(requestID string) string {
 func (g *gateway) Finish(request *lifecycle.Request) {
 	x := request.Attachment.(*exchange)
 	x.release()
+	bufferpool.Release(x.Body)
+	x.Body = nil
 	g.metrics.observeHops(request)
 	if x.conn == nil {
 		return

@@ -3,6 +3,7 @@ package gateway
 import (
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"unicode/utf16"
@@ -172,6 +173,20 @@ func escapeText(text string) string {
 		fmt.Fprintf(&escaped, `\u%04x`, unit)
 	}
 	return escaped.String()
+}
+
+func TestWordsOfLongRunsAreCounted(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 5000 {
+		var text strings.Builder
+		for range random.IntN(400) {
+			text.WriteString([]string{"a ", " ", "b", "é", `\n`}[random.IntN(3+2*(random.IntN(60)/59))])
+		}
+		decoded := strings.ReplaceAll(text.String(), `\n`, " ")
+		tokenCount, _ := countTextTokens(text.String())
+		expected := max(len(strings.Fields(decoded)), len([]rune(decoded))/charactersPerToken)
+		require.Equal(t, expected, tokenCount, "%q", text.String())
+	}
 }
 
 func FuzzCountTokens(f *testing.F) {

@@ -148,18 +148,18 @@ func summarizeBody(body []byte, endpoint protocol.Endpoint) (summary bodySummary
 
 // countMaxInputTokens takes the JSON of one input or of a list of them. A list with a token ID is one input.
 func countMaxInputTokens(input string) uint32 {
-	cursor := jsonCursor{text: input}
+	cursor := tokenCursor{Cursor: jsonscan.Cursor{Text: input}}
 	countNextValue := func() int {
 		cursor.multibyteTokens = 0
 		tokenCount := cursor.countTokens(contentText)
 		return tokenCount + cursor.multibyteTokens
 	}
-	if cursor.peek() != '[' {
+	if cursor.Peek() != '[' {
 		return uint32(max(countNextValue(), 1))
 	}
 	maxCount, totalCount, hasTokenID := 1, 0, false
-	for cursor.enter(); cursor.nextItem(); {
-		hasTokenID = hasTokenID || strings.IndexByte(`"[{`, cursor.peek()) < 0
+	for cursor.Enter(); cursor.NextItem(); {
+		hasTokenID = hasTokenID || strings.IndexByte(`"[{`, cursor.Peek()) < 0
 		tokenCount := countNextValue()
 		maxCount, totalCount = max(maxCount, tokenCount), totalCount+tokenCount
 	}
@@ -174,16 +174,16 @@ func isNull(value string) bool { return value == "" || value == "null" }
 // read finds the fields in valid JSON, and counts the tokens of the field promptField and of other text. It refuses
 // any spelling of a field that two parsers could read differently: a duplicate, an escape sequence or another case.
 func (f *bodyFields) read(text string, promptField int) *apiError {
-	cursor := jsonCursor{text: text}
-	for cursor.enter(); cursor.nextItem(); {
-		key, isEscaped := cursor.readKey()
+	cursor := tokenCursor{Cursor: jsonscan.Cursor{Text: text}}
+	for cursor.Enter(); cursor.NextItem(); {
+		key, isEscaped := cursor.ReadKey()
 		index := findField(key)
-		cursor.peek()
-		start := cursor.offset
+		cursor.Peek()
+		start := cursor.Offset
 		switch {
 		case index != promptField:
 			f.promptTokens += cursor.countTokens(classifyRequestField(key))
-		case index == fieldMessages && cursor.peek() == '[':
+		case index == fieldMessages && cursor.Peek() == '[':
 			tokenCount, earlierReasoningCount := cursor.countMessageTokens()
 			f.promptTokens += tokenCount
 			f.earlierReasoningTokens += earlierReasoningCount
@@ -198,7 +198,7 @@ func (f *bodyFields) read(text string, promptField int) *apiError {
 		} else if f.values[index] != "" {
 			return newInvalidRequest(name, "the field %q appears more than once", name)
 		}
-		f.values[index] = text[start:cursor.offset]
+		f.values[index] = text[start:cursor.Offset]
 	}
 	f.multibyteTokens = cursor.multibyteTokens
 	return nil
@@ -250,13 +250,13 @@ func (f *bodyFields) measureSize(endpoint protocol.Endpoint) (size protocol.Requ
 
 // countPrompts returns the count of prompts that are each completed or embedded. An array of token IDs is one prompt.
 func countPrompts(prompt string) int {
-	cursor := jsonCursor{text: prompt}
-	if cursor.peek() != '[' {
+	cursor := tokenCursor{Cursor: jsonscan.Cursor{Text: prompt}}
+	if cursor.Peek() != '[' {
 		return 1
 	}
 	count := 0
-	for cursor.enter(); cursor.nextItem(); cursor.skipValue() {
-		if first := cursor.peek(); first == '"' || first == '[' || first == '{' {
+	for cursor.Enter(); cursor.NextItem(); cursor.SkipValue() {
+		if first := cursor.Peek(); first == '"' || first == '[' || first == '{' {
 			count++
 		}
 	}

@@ -22,6 +22,9 @@ const (
 	tooDeep = -2
 )
 
+// LongRunBytes of plain text make SkipASCII worth its call.
+const LongRunBytes = 64
+
 // A word is 8 bytes of text in one integer, with the first byte lowest.
 const (
 	wordBytes = 8
@@ -187,9 +190,9 @@ func markSpecialBytes(word uint64) uint64 {
 	return (((word ^ 2*lowBits) - 0x21*lowBits) | ((word ^ '\\'*lowBits) - lowBits)) &^ word & highBits
 }
 
-// skipPlainWords stops at the first special byte, or less than a word before the end of text.
+// skipPlainWords stops at the first special byte, after LongRunBytes, or less than a word before the end of text.
 func skipPlainWords(text string, offset int) int {
-	for ; offset <= len(text)-wordBytes; offset += wordBytes {
+	for end := min(offset+LongRunBytes, len(text)-wordBytes); offset <= end; offset += wordBytes {
 		if marks := markSpecialBytes(loadWord(text, offset)); marks != 0 {
 			return offset + bits.TrailingZeros64(marks)/8
 		}
@@ -208,7 +211,8 @@ func skipString(text string, offset int) int {
 		case character < ' ':
 			return invalid
 		default:
-			offset++
+			byteCount, _ := SkipASCII(text[offset:])
+			offset += 1 + byteCount
 		}
 	}
 	return invalid

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"github.com/floorguard/floorguard/internal/base/bufferpool"
 	"golang.org/x/net/http2"
 )
 
@@ -412,8 +414,9 @@ func (c *Conn) ReadBody(limit int, reserver Reserver) ([]byte, error) {
 	if length == chunkedLength {
 		buffer, err = c.readChunkedBody(limit, reserver)
 	} else {
-		buffer = make([]byte, length)
-		_, err = io.ReadFull(c.reader, buffer)
+		buffer = bufferpool.Grow(nil, length)
+		length, err = io.ReadFull(c.reader, buffer[:length])
+		buffer = buffer[:length]
 	}
 	if err != nil {
 		c.unreadBytes = chunkedLength // the position in the input is unknown

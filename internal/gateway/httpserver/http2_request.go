@@ -12,6 +12,7 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
+	"github.com/floorguard/floorguard/internal/base/bufferpool"
 	"github.com/floorguard/floorguard/internal/base/prefetch"
 )
 
@@ -124,6 +125,9 @@ func (s *stream) receiveLocked(data []byte, frameBytes int, isLast bool) error {
 		return http2.StreamError{Code: http2.ErrCodeProtocol}
 	}
 	if !s.isServed {
+		if s.body == nil && len(data) >= bufferpool.MinBytes {
+			s.body = bufferpool.Grow(nil, min(max(s.declaredBytes, len(data)), initialWindowBytes))
+		}
 		s.body = append(s.body, data...)
 	}
 	s.receivedBytes = byteCount
@@ -293,11 +297,12 @@ func (s *stream) readSizedBody(length int, reserver Reserver) error {
 	}
 	var buffer []byte
 	if length > initialBytes {
-		buffer = make([]byte, 0, length) // This takes milliseconds, for which the event loop must not wait.
+		buffer = bufferpool.Grow(nil, length) // This can take milliseconds, for which the event loop must not wait.
 	}
 	s.conn.mutex.Lock()
 	defer s.conn.mutex.Unlock()
 	if buffer != nil {
+		defer bufferpool.Release(s.body)
 		s.body = append(buffer, s.body...)
 	}
 	for !s.isInputEnded {

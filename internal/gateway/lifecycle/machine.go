@@ -73,7 +73,7 @@ type Output interface {
 
 	// Admit says that the request holds a ticket.
 	Admit(*Request)
-	// ReleaseBody says that a worker has started the request, and that its Body is now nil.
+	// ReleaseBody says that a worker has started the request, whose Body is then set to nil.
 	ReleaseBody(*Request)
 	// GetOutputRoom returns how many more bytes the request's client may be given now.
 	GetOutputRoom(*Request) int

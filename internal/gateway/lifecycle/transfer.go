@@ -131,8 +131,8 @@ func (w *WorkerClient) HandleChunk(now time.Duration, link *Link, chunk *protoco
 	if chunk.Kind == protocol.ChunkPushed {
 		if request != nil && request.Body != nil {
 			// A started job is never assigned again, and a Dispatch that only attaches to it needs no body.
-			request.Body = nil
 			w.output.ReleaseBody(request)
+			request.Body = nil
 		}
 		if request != nil && request.Attempt.Stream {
 			w.deliverChunk(request, chunk)

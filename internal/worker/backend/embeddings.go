@@ -3,9 +3,12 @@ package backend
 import (
 	"encoding/base64"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/tidwall/gjson"
+
+	"github.com/floorguard/floorguard/internal/base/jsonscan"
 )
 
 // countInputs takes the "input" of an embeddings request. A list with a token ID is one input.
@@ -19,47 +22,63 @@ func countInputs(input gjson.Result) (count int) {
 	return max(count, 1)
 }
 
-// checkEmbeddings fails unless rows has one whole embedding, of one size, for each input.
-// Rows without an index, or whose indices are all 0, are in the order of the inputs.
-func checkEmbeddings(rows gjson.Result, inputCount int) error {
-	isSeen := make([]bool, inputCount)
-	rowCount, firstSize := 0, 0
-	hasIndices := hasNonzeroIndex(rows)
-	for _, row := range rows.ForEach {
-		index, size := int64(rowCount), 0
-		for key, value := range row.ForEach {
-			switch {
-			case key.Str == "embedding":
-				size = measureEmbedding(value)
-			case hasIndices && key.Str == "index" && value.Type == gjson.Number:
-				index = value.Int()
+// embeddingRow describes one element of a response's "data".
+type embeddingRow struct {
+	index gjson.Result
+	size  int
+}
+
+// readEmbeddingRows takes valid JSON.
+func readEmbeddingRows(array string) (rows []embeddingRow) {
+	cursor := jsonscan.Cursor{Text: array}
+	for cursor.Enter(); cursor.NextItem(); {
+		var row embeddingRow
+		if cursor.Peek() != '{' {
+			return append(rows, row)
+		}
+		for cursor.Enter(); cursor.NextItem(); {
+			switch key, _ := cursor.ReadKey(); key {
+			case "embedding":
+				row.size = measureEmbedding(gjson.Parse(cursor.ReadValue()))
+			case "index":
+				row.index = gjson.Parse(cursor.ReadValue())
+			default:
+				cursor.SkipValue()
 			}
 		}
-		if rowCount == 0 {
-			firstSize = size
+		if rows = append(rows, row); row.size == 0 {
+			break
+		}
+	}
+	return rows
+}
+
+// checkEmbeddings fails unless data, which is valid JSON, has one whole embedding, of one size, for each input.
+// Rows without an index, or whose indices are all 0, are in the order of the inputs.
+func checkEmbeddings(data gjson.Result, inputCount int) error {
+	var rows []embeddingRow
+	if data.IsArray() {
+		rows = readEmbeddingRows(data.Raw)
+	}
+	isSeen := make([]bool, inputCount)
+	hasIndices := slices.ContainsFunc(rows, func(row embeddingRow) bool { return row.index.Int() != 0 })
+	for position, row := range rows {
+		index := int64(position)
+		if hasIndices && row.index.Type == gjson.Number {
+			index = row.index.Int()
 		}
 		switch {
 		case index < 0 || index >= int64(inputCount) || isSeen[index]:
-			return fmt.Errorf("embedding %d has the index %d, which is repeated or not below %d", rowCount, index, inputCount)
-		case size == 0 || size != firstSize:
-			return fmt.Errorf("embedding %d is empty, invalid or of another size than the first", rowCount)
+			return fmt.Errorf("embedding %d has the index %d, which is repeated or not below %d", position, index, inputCount)
+		case row.size == 0 || row.size != rows[0].size:
+			return fmt.Errorf("embedding %d is empty, invalid or of another size than the first", position)
 		}
 		isSeen[index] = true
-		rowCount++
 	}
-	if rowCount != inputCount || !rows.IsArray() {
-		return fmt.Errorf("the server returned %d embeddings for %d inputs", rowCount, inputCount)
+	if len(rows) != inputCount {
+		return fmt.Errorf("the server returned %d embeddings for %d inputs", len(rows), inputCount)
 	}
 	return nil
-}
-
-func hasNonzeroIndex(rows gjson.Result) bool {
-	for _, row := range rows.ForEach {
-		if row.Get("index").Int() != 0 {
-			return true
-		}
-	}
-	return false
 }
 
 // measureEmbedding returns the count of numbers or of decoded bytes, or 0 if the embedding is neither.
