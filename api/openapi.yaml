@@ -275,7 +275,7 @@ components:
             invalid_request, request_id_expired, invalid_api_key, model_not_found, request_not_found, path_not_found,
             cancelled, result_expired, result_lost, request_too_large, request_id_conflict, overloaded, capacity_shortfall,
             guard_unavailable, worker_lost, worker_error, gateway_lost, preempted, timeout, result_unavailable,
-            output_too_large, invalid_output, result_storage_full, or a model server's own.
+            output_too_large, invalid_output, result_storage_full, rate_limited, tenant_suspended, or a model server's own.
     Status:
       type: object
       additionalProperties: false

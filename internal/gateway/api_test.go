@@ -59,7 +59,8 @@ func TestTenantAPI(t *testing.T) {
 	}{
 		{"unary and replay", testUnaryAndReplay}, {"stream and replay", testStreamAndReplay}, {"async and cancel", testAsyncAndCancel},
 		{"disconnect", testDisconnect}, {"resources", testResources}, {"absolute form", testAbsoluteForm}, {"bad input", testBadInput}, {"revocation", testRevocation},
-		{"models", testModels}, {"imported and expiring keys", testImportedAndExpiringKeys}, {"connection limit", testConnectionLimit}, {"graceful shutdown and TLS", testShutdownAndTLS}, {"worker loss", testWorkerLoss}, {"guard loss", testGuardLoss},
+		{"models", testModels}, {"limits", testLimits},
+		{"imported and expiring keys", testImportedAndExpiringKeys}, {"connection limit", testConnectionLimit}, {"graceful shutdown and TLS", testShutdownAndTLS}, {"worker loss", testWorkerLoss}, {"guard loss", testGuardLoss},
 	} {
 		t.Run(test.name, func(t *testing.T) { test.run(t, c) })
 	}

@@ -233,6 +233,8 @@ func (e *apiError) getType() string {
 	switch {
 	case e.status == http.StatusUnauthorized:
 		return "authentication_error"
+	case e.status == http.StatusForbidden:
+		return "permission_error"
 	case e.status == http.StatusTooManyRequests:
 		return "rate_limit_error"
 	case e.status >= http.StatusInternalServerError:

@@ -278,6 +278,9 @@ func (x *exchange) serveInference() *apiError {
 	if failure := x.readRequestID(); failure != nil {
 		return failure
 	}
+	if x.view.catalog.GetTenant(x.Attempt.Tenant).Suspended {
+		return x.refuseUnknownName(errTenantSuspended)
+	}
 	if encoding := header.ContentEncoding(); len(encoding) > 0 && string(encoding) != "identity" {
 		return newInvalidRequest("Content-Encoding", "compressed request bodies are not supported")
 	}
@@ -312,10 +315,8 @@ func (x *exchange) identifyModel() protocol.ModelID {
 		return 0
 	}
 	bodyStart := x.conn.PeekBody()
-	if model := current.FindModel(gjson.GetBytes(bodyStart[:min(len(bodyStart), modelSearchBytes)], "model").Str); model != nil {
-		return model.ID
-	}
-	return 0
+	name := gjson.GetBytes(bodyStart[:min(len(bodyStart), modelSearchBytes)], "model").Str
+	return current.ResolveModel(x.Attempt.Tenant, name, x.Attempt.RequestID).Pool
 }
 
 func (x *exchange) submitInference() *apiError {

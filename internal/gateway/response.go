@@ -136,6 +136,9 @@ func (x *exchange) shouldRetry(failure *apiError) bool {
 }
 
 func (x *exchange) chooseRetryDelay(failure *apiError) time.Duration {
+	if x.Status.Limit.Until != 0 && failure.status == http.StatusTooManyRequests {
+		return x.chooseLimitDelay()
+	}
 	delay := minRetryDelay
 	if failure.status == http.StatusTooManyRequests {
 		delay = max(x.Status.ShedFor, minRetryDelay<<x.retryCount, x.getTimeToFloor())
@@ -254,6 +257,11 @@ func (g *gateway) Finish(request *lifecycle.Request) {
 // findFailure returns the error that answers a finished request, or nil.
 func (x *exchange) findFailure() *apiError {
 	switch {
+	case x.EndReason == lifecycle.EndShed && x.Status.Limit.Kind != protocol.LimitNone,
+		x.Status.Outcome.Cause == protocol.CodeRateLimited:
+		return errorsByLimit[x.Status.Limit.Kind]
+	case x.EndReason == lifecycle.EndSuspended:
+		return errTenantSuspended
 	case x.EndReason == lifecycle.EndShed:
 		return errOverloaded
 	case x.EndReason == lifecycle.EndRevoked:

@@ -62,13 +62,13 @@ func collectRequests(w metricWriter, group, model string, counts *stats.RequestC
 	)
 	for cause := protocol.CodeOverloaded; cause < protocol.CodeCount; cause++ {
 		switch labels := []string{"group", group, "model", model, "code", cause.String()}; {
-		case cause < protocol.CodeGuardUnavailable:
+		case cause.IsRefusal():
 			w.writeCounter("refused_total", "Refusals logged.", counts.Refused[cause], labels...)
 		case cause > protocol.CodeGuardUnavailable:
 			w.writeCounter("failed_total", "Tickets failed.", counts.Outcomes[cause], labels...)
 		}
 	}
-	for _, cause := range []protocol.Code{protocol.CodeOverloaded, protocol.CodeGuardUnavailable} {
+	for _, cause := range []protocol.Code{protocol.CodeOverloaded, protocol.CodeRateLimited, protocol.CodeGuardUnavailable} {
 		w.writeCounter("shed_total", "Requests that gateways answered alone.", counts.Shed[cause],
 			"group", group, "model", model, "code", cause.String())
 	}

@@ -42,6 +42,15 @@ type Tenant struct {
 	RequireIdempotencyKey bool       `yaml:"require_idempotency_key,omitempty" json:"require_idempotency_key,omitempty"`
 	OpaqueIdempotencyKeys bool       `yaml:"opaque_idempotency_keys,omitempty" json:"opaque_idempotency_keys,omitempty"`
 	Contracts             []Contract `yaml:"contracts,omitempty" json:"contracts,omitempty"`
+	Limits                Limits     `yaml:"limits,omitempty" json:"limits,omitzero"`
+	Suspended             bool       `yaml:"suspended,omitempty" json:"suspended,omitempty"`
+}
+
+// Limits bound a tenant's requests over all models. A zero field is no limit.
+type Limits struct {
+	RequestsPerSecond uint32 `yaml:"requests_per_second,omitempty" json:"requests_per_second,omitempty"`
+	MaxConcurrency    uint32 `yaml:"max_concurrency,omitempty" json:"max_concurrency,omitempty"`
+	TokensPerMinute   uint64 `yaml:"tokens_per_minute,omitempty" json:"tokens_per_minute,omitempty"`
 }
 
 // Contract is a tenant's floor for one model. A zero optional field means its default.
@@ -151,6 +160,13 @@ func (f *TenantsFile) validate(document *Document) error {
 		}
 		firstIndexes[tenant.Name] = index
 		if err := rejectExplicitZeros(document, path, []optionalField{{"weight", int64(tenant.Weight)}}); err != nil {
+			return err
+		}
+		if err := rejectExplicitZeros(document, append(path, "limits"), []optionalField{
+			{"requests_per_second", int64(tenant.Limits.RequestsPerSecond)},
+			{"max_concurrency", int64(tenant.Limits.MaxConcurrency)},
+			{"tokens_per_minute", int64(tenant.Limits.TokensPerMinute)},
+		}); err != nil {
 			return err
 		}
 		if err := tenant.validateContracts(document, path); err != nil {

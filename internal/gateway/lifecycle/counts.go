@@ -93,6 +93,8 @@ func (m *Machine) countUndecided(request *Request, reason EndReason) {
 	}
 	if reason == EndUnavailable {
 		shed.Cause = protocol.CodeGuardUnavailable
+	} else if request.Status.Limit.Kind != protocol.LimitNone {
+		shed.Cause = protocol.CodeRateLimited
 	}
 	request.countingSession.counter.add(shed)
 }

@@ -217,7 +217,7 @@ func (g *floorGate) recordDecision(update *protocol.Update, clock gateClock) {
 		}
 	case isAssured && update.FloorRemaining == 0:
 	default:
-		isNew := !update.Replayed && (update.State != protocol.StateRefused || update.Outcome.Cause == protocol.CodeOverloaded)
+		isNew := !update.Replayed && (update.State != protocol.StateRefused || update.Outcome.Cause.IsForExcess())
 		if g.hasConcurrencyLimit && isNew && !isAssured && update.FloorRemaining > 0 {
 			g.concurrencyFullAt = clock.now - clock.roundTrip
 		}

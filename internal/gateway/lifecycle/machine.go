@@ -124,6 +124,7 @@ type Machine struct {
 	shedHints   map[poolKey]shedHint
 	gates       floorGates
 	// unheldKeys has the expiry of each key from ShardReply.UnheldKeys.
+	limitHints map[protocol.TenantID]*limitHint
 	unheldKeys map[protocol.RequestKey]time.Duration
 	duplicates map[ticketKey]*duplicateHolds
 	delay      delayMeter
@@ -146,6 +147,7 @@ func New(config Config, output Output) *Machine {
 		requests:    newHandleTable(),
 		queryQuota:  newQuota(),
 		duplicates:  map[ticketKey]*duplicateHolds{},
+		limitHints:  map[protocol.TenantID]*limitHint{},
 		unheldKeys:  map[protocol.RequestKey]time.Duration{},
 		targetDelay: maxTargetDelay,
 		gates:       floorGates{},

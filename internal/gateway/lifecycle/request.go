@@ -27,12 +27,14 @@ const (
 	EndAnswered EndReason = iota
 	// EndUnavailable is guard_unavailable. It says nothing about the request ID.
 	EndUnavailable
-	// EndShed is overloaded, decided by the gateway alone.
+	// EndShed is overloaded or, with Status.Limit, rate_limited, decided by the gateway alone.
 	EndShed
 	// EndRevoked means that the key was revoked or expired while the request waited for a fresh catalog.
 	EndRevoked
 	// EndModelNotFound means that the fresh catalog for which the request waited denies its model.
 	EndModelNotFound
+	// EndSuspended means that the tenant is suspended.
+	EndSuspended
 )
 
 type phase uint8

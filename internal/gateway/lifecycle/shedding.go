@@ -118,6 +118,9 @@ func (m *Machine) classifyBestEffort(request *Request) (isShed bool) {
 	if m.takeUnheldKey(request) {
 		return false
 	}
+	if m.isRateLimited(request) {
+		return !m.startKeyLookup(request)
+	}
 	request.Status.ShedFor = max(hint.until-m.now, 0)
 	s := request.session
 	if request.Status.ShedFor == 0 && !request.OverBudget &&
@@ -206,7 +209,8 @@ func (m *Machine) recordShedHint(request *Request, update *protocol.Update) {
 		hint.floorFull = true
 		hint.window = update.Window
 		hint.plansVersion = update.PlansVersion
-		if !isOverloaded { // An admission states FloorFull only if the window's floor can no longer change.
+		// An admission states FloorFull only if the window's floor can no longer change.
+		if update.State != protocol.StateRefused {
 			hint.plansVersion = m.catalog.PlansVersion
 		}
 	}

@@ -80,8 +80,12 @@ func (m *Machine) setDecisionDeadline(request *Request, inputAge time.Duration) 
 
 // startRequest sends or sheds a request, under a fresh catalog.
 func (m *Machine) startRequest(request *Request) {
+	tenant := m.catalog.GetTenant(request.Attempt.Tenant)
+	request.Attempt.IsMetered = tenant != nil && !tenant.Limits.IsZero()
 	if key := m.catalog.GetKey(request.Attempt.Key); key == nil || key.Revoked || key.IsExpired(m.catalog.Time) {
 		m.finishRequest(request, EndRevoked)
+	} else if request.Kind == KindExecute && tenant != nil && tenant.Suspended {
+		m.finishRequest(request, EndSuspended)
 	} else if (request.Kind == KindExecute && m.classifyAttempt(request)) ||
 		(request.Kind != KindExecute && !m.queryQuota.addQuery(request)) {
 		m.finishRequest(request, EndShed)
@@ -249,6 +253,9 @@ func (m *Machine) handleDecision(request *Request, update *protocol.Update) {
 	request.Status, request.DecidedAt = *update, m.now
 	request.Status.Conforming = false // It counts only with the ticket's LoggedLatency.
 	m.recordShedHint(request, update)
+	if request.Attempt.IsMetered {
+		m.recordLimitHint(request, update)
+	}
 	if update.State == protocol.StateRefused {
 		m.finishRequest(request, EndAnswered)
 		return
@@ -314,6 +321,9 @@ func (m *Machine) finishRequest(request *Request, reason EndReason) {
 		m.countLateResponse(request)
 	}
 	request.leaveGate()
+	if request.Attempt.IsMetered && request.Status.State == protocol.StateClosed {
+		m.returnProbe(request)
+	}
 	request.releaseQuota()
 	m.removeDuplicate(request)
 	m.Workers.endCall(request)
@@ -386,6 +396,7 @@ func (m *Machine) tickRequests() {
 	m.nextExpiry = m.now + expiryInterval
 	m.expireUnheldKeys()
 	m.gates.expire(m.clock.Now(m.now).Window())
+	m.expireLimitHints()
 	for _, s := range m.sessions {
 		for request := s.first; request != nil && m.now-request.ReceivedAt-holdGrace > m.catalog.Settings.RequestTimeout; {
 			expired := request

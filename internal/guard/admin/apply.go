@@ -90,6 +90,8 @@ func buildApplyCommand(body ApplyRequest, gateways []guard.GatewayContact) (cont
 			Weight:                tenant.Weight,
 			RequireIdempotencyKey: tenant.RequireIdempotencyKey,
 			OpaqueIdempotencyKeys: tenant.OpaqueIdempotencyKeys,
+			Suspended:             tenant.Suspended,
+			Limits:                catalog.Limits(tenant.Limits),
 		}
 		for _, contract := range tenant.Contracts {
 			spec, err := convertContract(&contract)
@@ -119,6 +121,9 @@ func buildApplyCommand(body ApplyRequest, gateways []guard.GatewayContact) (cont
 		}
 		after := current.Apply(change)
 		if err := checkContractLimits(current, after); err != nil {
+			return err
+		}
+		if err := checkTenantLimits(after); err != nil {
 			return err
 		}
 		if err := checkBursts(current, after); err != nil {
@@ -203,11 +208,11 @@ func listTenantFields(tenant *catalog.Tenant) []field {
 	if tenant == nil || tenant.Deleted {
 		return nil
 	}
-	return []field{
+	return append([]field{
 		{"weight", tenant.Weight},
 		{"require_idempotency_key", tenant.RequireIdempotencyKey},
 		{"opaque_idempotency_keys", tenant.OpaqueIdempotencyKeys},
-	}
+	}, listLimitFields(tenant)...)
 }
 
 // listChanges compares settings, tenants and the newest contracts. Each tenant precedes its contracts.

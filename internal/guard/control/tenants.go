@@ -28,6 +28,8 @@ type TenantSpec struct {
 	Weight                uint32 // 0 means 1
 	RequireIdempotencyKey bool
 	OpaqueIdempotencyKeys bool
+	Suspended             bool
+	Limits                catalog.Limits
 	Contracts             []ContractSpec
 }
 
@@ -100,6 +102,8 @@ func putTenants(
 			Weight:                max(spec.Weight, 1),
 			RequireIdempotencyKey: spec.RequireIdempotencyKey,
 			OpaqueIdempotencyKeys: spec.OpaqueIdempotencyKeys,
+			Suspended:             spec.Suspended,
+			Limits:                spec.Limits,
 		}
 		existing := findActiveTenant(current, spec.Name)
 		if existing != nil && existing.OpaqueIdempotencyKeys && !tenant.OpaqueIdempotencyKeys {

@@ -148,7 +148,13 @@ func (d *decider) decideNewRequest(
 	if proposal.Admit {
 		scheduled.Override = protocol.OverrideNoCapacity
 	}
+	var limit protocol.ReachedLimit
 	if result.Cause == protocol.CodeNone && result.Class == protocol.BestEffort {
+		limit = d.findReachedLimit(attempt)
+	}
+	if limit.Kind != protocol.LimitNone {
+		decision.Cause, scheduled.Override = protocol.CodeRateLimited, protocol.OverrideRateLimit
+	} else if result.Cause == protocol.CodeNone && result.Class == protocol.BestEffort {
 		if d.admitsBestEffort(attempt.Model) && !isCutOff {
 			job, scheduled = d.submitJob(from, decision, result.FloorStatus.Contract)
 		}
@@ -177,8 +183,8 @@ func (d *decider) decideNewRequest(
 	if decision.Cause != protocol.CodeNone {
 		describeRefusal(update, attempt, decision.ID, decision.Cause)
 		update.PlansVersion = d.ledger.PlansVersion
-		if decision.Cause == protocol.CodeOverloaded {
-			update.ShedFor, update.FloorFull = scheduled.ShedFor, isFloorFull
+		if decision.Cause.IsForExcess() {
+			update.ShedFor, update.FloorFull, update.Limit = scheduled.ShedFor, isFloorFull, limit
 		}
 		return
 	}

@@ -66,7 +66,7 @@ func (o *Outcome) GetTimeliness(latency, deadline time.Duration) Timeliness {
 
 // MayBeInFloor reports whether the requests count toward a floor: a gateway refuses as overloaded only what cannot
 // be in-floor. If they may, and have no model, they count against each contract of their tenant.
-func (s *Shed) MayBeInFloor() bool { return s.Cause != CodeOverloaded && !s.IsOversized }
+func (s *Shed) MayBeInFloor() bool { return s.Cause == CodeGuardUnavailable && !s.IsOversized }
 
 // FloorCounts counts one contract's requests in one window.
 type FloorCounts struct {

@@ -68,11 +68,12 @@ const (
 	OverrideFairShare              // it refused a tenant that is below its fair share
 	OverrideOutsideSubset          // no proposed worker is among those to which the gateway connects
 	OverrideWorkerRisk             // another worker is far less likely to make a conforming request late
+	OverrideRateLimit              // the tenant had reached a limit
 	OverrideCount                  // the count of reasons
 )
 
 var overrideNames = [OverrideCount]string{"", "in_floor", "wrong_class", "no_capacity", "idle_slots", "unknown_worker",
-	"worker_full", "worker_slow", "fallback", "request_id", "fair_share", "outside_subset", "worker_risk"}
+	"worker_full", "worker_slow", "fallback", "request_id", "fair_share", "outside_subset", "worker_risk", "rate_limit"}
 
 // String returns the public name of the reason.
 func (o Override) String() string { return getName(overrideNames[:], uint8(o)) }

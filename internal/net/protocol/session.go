@@ -158,6 +158,8 @@ type Attempt struct {
 	GeneratedID bool
 	// OpaqueID marks a request ID that carries no time, whatever its form, because its tenant has declared so.
 	OpaqueID bool
+	// IsMetered marks a request that counts toward its tenant's limits.
+	IsMetered bool
 	// Resent marks an attempt that an earlier session may have delivered.
 	Resent bool
 	// Redirect is that of the last Update about the attempt.
@@ -177,7 +179,8 @@ func (a *Attempt) Code(c *codec.Coder) {
 	hasRedirect := !a.Redirect.IsZero()
 	hasInputs := a.MaxInputTokens != 0
 	hasAdapter := a.Adapter != 0
-	codec.Flags(c, &a.Stream, &a.GeneratedID, &a.Resent, &hasRedirect, &hasInputs, &a.IsBatch, &a.OpaqueID, &hasAdapter)
+	codec.Flags(c, &a.Stream, &a.GeneratedID, &a.Resent, &hasRedirect, &hasInputs, &a.IsBatch, &a.OpaqueID, &hasAdapter,
+		&a.IsMetered)
 	codec.OptionalUint(c, hasAdapter, &a.Adapter)
 	if hasInputs {
 		codec.Uint(c, &a.MaxInputTokens)
@@ -465,7 +468,7 @@ type Shed struct {
 	Window Window
 	Tenant TenantID
 	Model  ModelID
-	Cause  Code // CodeOverloaded or CodeGuardUnavailable
+	Cause  Code // CodeOverloaded, CodeRateLimited or CodeGuardUnavailable
 	Count  uint32
 	// IsOversized marks requests over their contract's size limits.
 	IsOversized bool
@@ -573,6 +576,8 @@ type Update struct {
 	ShedFor      time.Duration
 	FloorFull    bool
 	PlansVersion uint64
+	// Limit is set with CodeRateLimited, unless the answer repeats an earlier session's.
+	Limit ReachedLimit
 
 	// Worker is set with StateAssigned, and with StateClosed if a worker may cache the result.
 	Worker     WorkerID
@@ -617,6 +622,7 @@ func (u *Update) Code(c *codec.Coder) {
 		codec.Uint(c, &u.Outcome.Cause)
 		codec.Duration(c, &u.ShedFor)
 		codec.Uint(c, &u.PlansVersion)
+		u.Limit.Code(c)
 	case StateAssigned:
 		codec.Uint(c, &u.Worker)
 		u.Assignment.Code(c)

@@ -130,6 +130,7 @@ const (
 	CodeOutputTooLarge
 	CodeResultStorageFull
 	CodeInvalidOutput
+	CodeRateLimited
 
 	// CodeCount is one more than the highest cause.
 	CodeCount
@@ -137,10 +138,18 @@ const (
 
 var codeNames = [...]string{"", "overloaded", "capacity_shortfall", "request_id_conflict", "request_id_expired",
 	"guard_unavailable", "cancelled", "worker_lost", "worker_error", "gateway_lost", "preempted", "timeout",
-	"output_too_large", "result_storage_full", "invalid_output"}
+	"output_too_large", "result_storage_full", "invalid_output", "rate_limited"}
 
 // String returns the public error code.
 func (c Code) String() string { return getName(codeNames[:], uint8(c)) }
+
+// IsRefusal reports whether c is the cause of a logged refusal, and so never that of an outcome.
+func (c Code) IsRefusal() bool {
+	return c != CodeNone && c < CodeGuardUnavailable || c == CodeRateLimited
+}
+
+// IsForExcess reports whether c may refuse a request that is not in-floor.
+func (c Code) IsForExcess() bool { return c == CodeOverloaded || c == CodeRateLimited }
 
 // IsCausedByOutput reports whether the request's own output ended it. Such a stream is billed for its delivered part.
 func (c Code) IsCausedByOutput() bool { return c == CodeOutputTooLarge || c == CodeInvalidOutput }

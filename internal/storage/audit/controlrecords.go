@@ -55,7 +55,9 @@ func describeEntities(before *catalog.Catalog, change *catalog.Change) (records 
 			records,
 			rareRecord{"tenant", tenant.ID, 0, []field{{"shard", tenant.Shard}, {"weight", tenant.Weight},
 				{"require_idempotency_key", tenant.RequireIdempotencyKey},
-				{"opaque_idempotency_keys", tenant.OpaqueIdempotencyKeys}, {"deleted", tenant.Deleted}, actor}},
+				{"opaque_idempotency_keys", tenant.OpaqueIdempotencyKeys}, {"deleted", tenant.Deleted},
+				{"suspended", tenant.Suspended}, {"requests_per_second", tenant.Limits.RequestsPerSecond},
+				{"tokens_per_minute", tenant.Limits.TokensPerMinute}, {"max_concurrency", tenant.Limits.MaxConcurrency}, actor}},
 		)
 	}
 	if moving := change.Ownerships.FindMoving(); moving != nil {

@@ -80,6 +80,9 @@ type Tenant struct {
 	// OpaqueIdempotencyKeys never returns to false: keys are stored without the time by which they would be looked up.
 	OpaqueIdempotencyKeys bool
 	Deleted               bool
+	// Suspended makes gateways refuse its inference requests, in-floor ones too.
+	Suspended bool
+	Limits    Limits
 }
 
 // Code implements codec.Codable.
@@ -88,7 +91,11 @@ func (t *Tenant) Code(c *codec.Coder) {
 	codec.String(c, &t.Name)
 	codec.Uint(c, &t.Shard)
 	codec.Uint(c, &t.Weight)
-	codec.Flags(c, &t.RequireIdempotencyKey, &t.Deleted, &t.OpaqueIdempotencyKeys)
+	hasLimits := !t.Limits.IsZero() // Like Suspended, only in format version 11.
+	codec.Flags(c, &t.RequireIdempotencyKey, &t.Deleted, &t.OpaqueIdempotencyKeys, &t.Suspended, &hasLimits)
+	if hasLimits {
+		t.Limits.Code(c)
+	}
 }
 
 // IsPlaceholder reports whether the tenant only reserves the ID of one that a restore has lost.

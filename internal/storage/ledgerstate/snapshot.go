@@ -35,6 +35,7 @@ type Snapshot struct {
 	ownerships []catalog.Ownership
 	skipped    []decisionGap
 	unsettled  unsettledList
+	meters     meterList
 }
 
 // tableChunks are the entries of a requestid.Table, which are encoded as one slice.
@@ -86,6 +87,7 @@ func (s *State) Snapshot() *Snapshot {
 		ownerships: s.Ownerships,
 		skipped:    s.skipped,
 		unsettled:  s.unsettled.clone(),
+		meters:     s.copyMeters(),
 	}
 	for _, table := range s.retained {
 		snapshot.retained = append(snapshot.retained, table.GetChunks())
@@ -126,6 +128,7 @@ func Restore(data []byte) (State, error) {
 	for _, chunks := range snapshot.retained {
 		s.retained = append(s.retained, chunks.buildTable())
 	}
+	s.meters = snapshot.meters.buildIndex()
 	s.SetPlans(snapshot.plans)
 	s.Ownerships, s.skipped = snapshot.ownerships, snapshot.skipped
 	return s, nil
@@ -177,6 +180,7 @@ func (s *Snapshot) Code(c *codec.Coder) {
 	}
 	if version > finalFlagSnapshotVersion {
 		s.unsettled.Code(c)
+		s.meters.Code(c)
 	}
 }
 
@@ -205,7 +209,8 @@ func codeTicket(c *codec.Coder, ticket *Ticket) {
 	codec.Uint(c, &ticket.Class)
 	codec.Uint(c, &ticket.Priority)
 	hasAdapter := ticket.Adapter != 0 // only in version 5
-	codec.Flags(c, &ticket.Conforming, &ticket.Stream, &ticket.Shared, &ticket.IsCancelRequested, &hasAdapter)
+	codec.Flags(c, &ticket.Conforming, &ticket.Stream, &ticket.Shared, &ticket.IsCancelRequested, &hasAdapter,
+		&ticket.IsMetered)
 	codec.OptionalUint(c, hasAdapter, &ticket.Adapter)
 }
 

@@ -37,6 +37,8 @@ type Ticket struct {
 	Stream     bool
 	// Shared is set once another attempt has held the ticket.
 	Shared bool
+	// IsMetered says that the ticket counts in its tenant's Meter.
+	IsMetered bool
 	// IsCancelRequested says that a client has sent DELETE, which also cancels the ticket for its other clients.
 	IsCancelRequested bool
 }
@@ -143,6 +145,7 @@ type State struct {
 	unsettled   unsettledList
 	accounts    []Account
 	gateways    map[protocol.Incarnation]*Gateway
+	meters      map[protocol.TenantID]*Meter
 	closed      *requestid.Table // the tickets closed since the last eviction
 	// retained are the latest evicted generations, oldest first, until a lookup in the archive has covered them.
 	retained []*requestid.Table
@@ -159,6 +162,7 @@ type State struct {
 // New returns an empty state.
 func New() State {
 	return State{gateways: map[protocol.Incarnation]*Gateway{}, closed: new(requestid.Table),
+		meters:      map[protocol.TenantID]*Meter{},
 		ticketsByID: newHashIndex(1), ticketsByKey: newHashIndex(1), accountsByKey: newHashIndex(1),
 		unsettledByID: newIndexWithHeads(1, 1)} // It can be large, and few searches miss.
 }
@@ -175,6 +179,7 @@ func (s *State) Clone() State {
 		unsettled:     s.unsettled.clone(),
 		accounts:      slices.Clone(s.accounts),
 		gateways:      map[protocol.Incarnation]*Gateway{},
+		meters:        s.copyMeters().buildIndex(),
 		closed:        s.closed.Clone(),
 		ticketsByID:   s.ticketsByID.clone(),
 		ticketsByKey:  s.ticketsByKey.clone(),

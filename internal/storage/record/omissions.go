@@ -26,6 +26,7 @@ const (
 	omitIDLength                            // the request ID is a canonical UUID
 	includesRedirect                        // the inverse of an omission: the attempt has a protocol.Redirect
 	includesAdapter                         // the attempt has an Adapter
+	impliesMetered                          // the attempt has IsMetered
 )
 
 const (
@@ -70,6 +71,7 @@ func (b *deltaBase) findOmissions(next Record) omissions {
 			selectIf(!next.Proposal.Present, omitProposal) |
 			selectIf(!attempt.Redirect.IsZero(), includesRedirect) |
 			selectIf(attempt.Adapter != 0, includesAdapter) |
+			selectIf(attempt.IsMetered, impliesMetered) |
 			selectIf(requestid.ParseCanonicalUUID(attempt.RequestID, &b.uuid), omitIDLength)
 	case *Assign:
 		return selectIf(next.Ticket == b.decision && next.Assignment == b.assignment+1, omitNumbers)

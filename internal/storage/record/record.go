@@ -72,6 +72,7 @@ func (r *Decision) code(c *codec.Coder, base *deltaBase) {
 		r.ID = base.decision + 1
 		attempt.Handle = base.handle + 1
 		attempt.Model = base.model
+		attempt.IsMetered = omitted&impliesMetered != 0
 	}
 	if omitted&omitID == 0 {
 		codec.Delta(c, &r.ID, base.decision)

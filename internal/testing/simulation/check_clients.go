@@ -97,6 +97,7 @@ func (c *checker) checkAnswer(answered *attempt) {
 	}
 	c.checkNotFound(answered)
 	c.checkRetry(answered)
+	c.checkLimitAnswer(answered)
 	if status.Decision == 0 {
 		return
 	}

@@ -29,6 +29,9 @@ type decision struct {
 	class       protocol.Class
 	worker      protocol.WorkerID // of the current assignment
 	outcome     protocol.Outcome
+	size        protocol.RequestSize
+	// decidedWindow and closedWindow are those of the entries.
+	decidedWindow, closedWindow protocol.Window
 	// decidedIndex and closedIndex are log positions; closedIndex is 0 while the ticket is open.
 	decidedIndex, closedIndex       uint64
 	decidedAt, assignedAt, closedAt time.Duration
@@ -92,7 +95,7 @@ func (a *audit) readEntry(entry wal.Entry) {
 			}
 			closed.outcome = next.Outcome
 			closed.closedIndex = entry.Index
-			closed.closedAt = *a.now
+			closed.closedAt, closed.closedWindow = *a.now, header.Time.Window()
 			a.openCount--
 			if closed.estimate != 0 {
 				a.settleTokens(closed)
@@ -136,12 +139,13 @@ func (h *history) findLastCatalog(plansVersion uint64) *catalog.Catalog {
 func (a *audit) readDecision(index uint64, logged *record.Decision) {
 	sent := &logged.Attempt
 	key, source := tenantWindow{sent.Tenant, sent.Arrival.Window()}, a.findLastCatalog(a.version)
+	a.checkLimits(logged)
 	a.decisions = append(
 		a.decisions,
 		decision{id: ticketID{a.shard, logged.ID},
 			tenant: sent.Tenant, requestID: string(sent.RequestID), bodyHash: sent.BodyHash,
-			billedModel: cmp.Or(sent.Adapter, sent.Model),
-			window:      key.window, cause: logged.Cause, class: logged.Class, decidedIndex: index, decidedAt: *a.now},
+			billedModel: cmp.Or(sent.Adapter, sent.Model), size: sent.Size, decidedWindow: a.header.Time.Window(),
+			window: key.window, cause: logged.Cause, class: logged.Class, decidedIndex: index, decidedAt: *a.now},
 	)
 	if logged.Cause == protocol.CodeNone {
 		a.openCount++

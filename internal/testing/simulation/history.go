@@ -19,7 +19,7 @@ import (
 // Promise names what a Violation breaks.
 type Promise string
 
-// The promises of docs/promises.md, and two more causes of failure.
+// The promises of docs/promises.md, and more causes of failure.
 const (
 	P1       Promise = "P1"
 	P2       Promise = "P2"
@@ -28,6 +28,7 @@ const (
 	P5       Promise = "P5"
 	P6       Promise = "P6"
 	Billing  Promise = "billing"
+	Limits   Promise = "limits"
 	Liveness Promise = "liveness"
 	Panic    Promise = "panic"
 )

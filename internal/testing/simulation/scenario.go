@@ -107,6 +107,8 @@ type Scenario struct {
 	HasSmallOutputLimits bool
 	// HasTokenFloors gives the tenants with an even index token floors.
 	HasTokenFloors bool
+	// Limits, unless nil, has those of each tenant. The last tenant is then suspended at times.
+	Limits []catalog.Limits
 	// HasAlias makes the clients request an alias of the pool and its adapters.
 	HasAlias bool
 	// HasResultStore makes the workers write to a store that is slow and sometimes fails. No node reads it.

@@ -214,6 +214,9 @@ func (s *simulation) buildTenantSpecs(floors []uint32) []control.TenantSpec {
 	specs := make([]control.TenantSpec, s.TenantCount)
 	for index := range specs {
 		specs[index].Name = "tenant-" + strconv.Itoa(index+1)
+		if s.Limits != nil {
+			specs[index].Limits = s.Limits[index]
+		}
 		if index < len(floors) {
 			specs[index].Contracts = []control.ContractSpec{
 				{Model: modelName, FloorRPS: floors[index], Deadline: 3 * s.ServiceTime, MaxRequestBytes: maxRequestBytes},
@@ -271,6 +274,7 @@ func (s *simulation) runLoad() {
 	s.startOverload()
 	s.startFaults()
 	s.changeAlias()
+	s.toggleSuspension()
 	s.runFor(s.Duration + s.GatewayOutage)
 	if s.ReadFault != NoReadFault {
 		s.runReadFault()

@@ -78,7 +78,7 @@ func TestSeeds(t *testing.T) {
 	for cause := protocol.CodeOverloaded; cause <= protocol.CodeRequestIDExpired; cause++ {
 		assert.Positive(t, total.Refusals[cause], "refusals with %s", cause)
 	}
-	for cause := protocol.CodeCancelled; cause < protocol.CodeCount; cause++ {
+	for cause := protocol.CodeCancelled; cause <= protocol.CodeInvalidOutput; cause++ {
 		assert.Positive(t, total.Outcomes[cause], "outcomes with %s", cause)
 	}
 	for _, cause := range []protocol.Code{protocol.CodeCancelled, protocol.CodeWorkerLost, protocol.CodeGatewayLost} {
@@ -107,6 +107,13 @@ func TestTokenBalancesThroughFailoversAndMoves(t *testing.T) {
 	if *seedCount >= 100 {
 		assert.Greater(t, total.ExactTokenDecisions, total.Requests/10)
 		assert.Greater(t, total.Moves, int(*seedCount))
+	}
+}
+
+func TestLimitsAreExactAndUndercutNoFloor(t *testing.T) {
+	total := runSeeds(t, simulation.DrawLimitScenario)
+	if *seedCount >= 100 {
+		assert.Greater(t, total.Refusals[protocol.CodeRateLimited], total.Requests/20)
 	}
 }
 

@@ -118,11 +118,12 @@ func (l *Ledger) applyNewRequest(decision *record.Decision) error {
 		if status.Entitlement == Reserved && status.Contract.IsTokenFloor() {
 			estimate = status.Cost
 		}
-		l.InsertTicket(&Ticket{
+		l.AdmitTicket(&Ticket{
 			ID: decision.ID, Key: key, BodyHash: attempt.BodyHash, Arrival: attempt.Arrival, EmbeddedWindow: embedded,
 			Gateway: l.gateway.Incarnation, Handle: attempt.Handle, Account: status.Account, Size: attempt.Size,
 			Class: decision.Class, Conforming: decision.Conforming, Stream: attempt.Stream, Adapter: attempt.Adapter,
-			Estimate: estimate,
+			IsMetered: attempt.IsMetered,
+			Estimate:  estimate,
 		})
 	}
 	l.countRequest(&status, attempt)
@@ -207,6 +208,7 @@ func (l *Ledger) applyOutcome(next *record.Outcome) error {
 		closed.Key = protocol.NewFreedTicketKey(ticket.Key.Tenant(), ticket.ID)
 		l.GetClosedTickets().Put(&closed)
 	}
+	l.MeterOutcome(ticket, outcome)
 	l.RemoveTicket(index)
 	return nil
 }

@@ -106,7 +106,7 @@ func checkEntitlement(status *FloorStatus, cause protocol.Code, class protocol.C
 		return ErrFloorDenied
 	case entitlement != Reserved && assured:
 		return ErrReservationExceeded
-	case entitlement != Shortfall && cause != protocol.CodeNone && cause != protocol.CodeOverloaded,
+	case entitlement != Shortfall && cause != protocol.CodeNone && !cause.IsForExcess(),
 		status.IsRejected() && cause == protocol.CodeNone:
 		return ErrInvalidRecord
 	}

@@ -69,6 +69,7 @@ func (l *Ledger) Begin(header record.Header) {
 		l.RenewGateways(header.Time)
 	} else if header.Time.Window()/gatewayExpiryWindows > l.Time.Window()/gatewayExpiryWindows {
 		l.RemoveGateways(header.Time.Add(-gatewayRetention))
+		l.RemoveIdleMeters()
 	}
 	l.Time = max(l.Time, header.Time)
 	l.LeaseUntil = header.LeaseUntil
