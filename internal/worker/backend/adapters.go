@@ -84,10 +84,10 @@ func (r *rewrittenRequest) checkResponseModel(d *document) error {
 // isAdapterError reports whether err is about the request's adapter. A server's text of it may list other tenants'.
 func (r *rewrittenRequest) isAdapterError(err error) bool {
 	if reported, _ := errors.AsType[*serverError](err); reported != nil && r.model.Adapter != "" {
-		name := r.model.Adapter[strings.LastIndex(r.model.Adapter, ":")+1:]
+		name := strings.ToLower(r.model.Adapter[strings.LastIndex(r.model.Adapter, ":")+1:])
 		message := strings.ToLower(reported.getMessage())
 		return reported.status == http.StatusNotFound ||
-			strings.Contains(message, strings.ToLower(name)) && adapterErrorPattern.MatchString(message)
+			strings.Contains(message, name) && adapterErrorPattern.MatchString(strings.ReplaceAll(message, name, " "))
 	}
 	return errors.Is(err, errAdapterUnavailable)
 }

@@ -36,8 +36,8 @@ func selectByName(requested string) (status int, text string) {
 		return http.StatusOK, requested
 	case "replaced":
 		return http.StatusOK, "m"
-	case "small":
-		return http.StatusBadRequest, "the context of `small` on m is too short"
+	case "small-lora":
+		return http.StatusBadRequest, "the context of `small-lora` on m is too short"
 	default:
 		return http.StatusNotFound, "The model `" + requested + "` does not exist."
 	}
@@ -63,7 +63,7 @@ func TestResponseOfAdapterOrAliasHasTheRequestedName(t *testing.T) {
 		require.True(t, result.Outcome.Billed)
 		require.Contains(t, stream, `"model":"public"`)
 	}
-	f.model.Adapter = "small"
+	f.model.Adapter = "small-lora"
 	result, _ := f.runChat(`{}`)
 	require.Equal(t, "the context of `public` on public is too short", gjson.GetBytes(result.Body, "error.message").Str)
 }
