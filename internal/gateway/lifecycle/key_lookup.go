@@ -31,8 +31,7 @@ func (r *Request) IsKeyUnchecked() bool {
 // startKeyLookup makes a request that would be shed a lookup, and reports whether it did.
 func (m *Machine) startKeyLookup(request *Request) bool {
 	s := request.session
-	mayTimeOut := s.hasLookupBacklog() && request.deadline-m.now < m.config.DecisionTimeout/2
-	if request.Attempt.GeneratedID || mayTimeOut || !s.lookupQuota.addRequest(request, m.getLookupQuotaLimit(s)) {
+	if request.Attempt.GeneratedID || !s.lookupQuota.addRequest(request, m.getLookupQuotaLimit(s, request)) {
 		return false
 	}
 	request.lookup = lookupPending
@@ -57,10 +56,16 @@ func (m *Machine) shedStaleLookups(s *session) {
 	})
 }
 
-// getLookupQuotaLimit returns the count of lookups that the credit lets the leader answer in half of DecisionTimeout.
-// They are sent in order, so behind a longer queue every tenant's would time out.
-func (m *Machine) getLookupQuotaLimit(s *session) int {
-	roundTripCount := m.config.DecisionTimeout / 2 / max(s.roundTrip+s.flushInterval, time.Microsecond)
+// getLookupQuotaLimit returns the count of lookups that the credit lets the leader answer in half of DecisionTimeout,
+// or in half of the time that a late request has left behind a backlog. They are sent in order, so behind a longer
+// queue every tenant's would time out.
+func (m *Machine) getLookupQuotaLimit(s *session, request *Request) int {
+	timeout := m.config.DecisionTimeout
+	if timeLeft := request.deadline - m.now; timeLeft < timeout/2 && s.hasLookupBacklog() {
+		timeout = timeLeft
+	}
+	roundTrip := min(s.roundTrip, s.lastRoundTrip) // The smoothed one stays high after a pause.
+	roundTripCount := timeout / 2 / max(roundTrip+s.flushInterval, time.Microsecond)
 	return min(s.credit.getLookupLimit(len(s.pending.bestEffort))*max(int(roundTripCount), 1), maxQuota)
 }
 
