@@ -41,6 +41,9 @@ func (a *assignedJobs) assignJob(now protocol.Time, job *Job, w *worker) Placeme
 	placement.IsLight = job.rank == rankBestEffort && p.isLight(job.flow)
 	job.assignedAt = now
 	w.scheduleLinkTrial(now, job.Gateway)
+	if job.hasLargePrompt() {
+		w.recordLargePrompt(now, job)
+	}
 	if w.trialSets != 0 {
 		w.scheduleTrial(now, max(2*w.trialInterval, minTrialInterval))
 	}
@@ -80,6 +83,13 @@ func (a *assignedJobs) addJob(now protocol.Time, job *Job, w *worker, minRunEnd 
 func (a *assignedJobs) releaseSlot(now protocol.Time, job *Job, outcome *protocol.Outcome) {
 	w := job.worker
 	w.stopTimer(job)
+	if job.waitsForPrompts() && job.assignedAt != 0 {
+		wait := outcome.WorkerQueue
+		if outcome.NeverStarted {
+			wait = now.Sub(job.assignedAt)
+		}
+		w.adjustPromptLimit(job, wait, a.inventory.catalog.Settings.QueueTimeout/promptWaitDivisor)
+	}
 	if job.rank == rankBorrowed {
 		a.borrowed.remove(&job.queueNode)
 	}
@@ -119,6 +129,12 @@ func (a *assignedJobs) getPlacement(now protocol.Time, job *Job, w *worker) Plac
 	if job.pinsSlotsOn(w) {
 		placement.UnreservedSlots = uint32(max(w.unreserved, 1))
 	}
+	if job.waitsForPrompts() {
+		// On a batching server, it waits beside its free slot until the other prompts have been read.
+		placement.MaxPromptDelay = toDuration(p.getMaxCancelDelay())
+		timeLeft := a.inventory.getQueueTimeoutAt(job).Sub(now)
+		placement.MaxWait = max(placement.MaxWait, min(a.inventory.catalog.Settings.QueueTimeout/3, timeLeft))
+	}
 	if job.Class == protocol.Assured {
 		w.addAssuredBudgets(now, job, &placement, a.inventory.getQueueTimeoutAt(job).Sub(now))
 		return placement
@@ -142,6 +158,9 @@ func (w *worker) addAssuredBudgets(now protocol.Time, job *Job, placement *Place
 	age := max(getSecondsBetween(job.Arrival, now), 0)
 	if job.rank == rankBorrowed {
 		placement.MinRunTime = toDuration(minRunFraction * deadline)
+	}
+	if job.Features.Stream {
+		placement.TokenInterval = job.flow.tokenInterval
 	}
 	switch {
 	case job.isTimely:

@@ -24,6 +24,8 @@ const (
 	bestEffortDivisor = 16
 	// minRunFraction of the deadline is a borrowed job's Placement.MinRunTime: the longest execution that P7 covers.
 	minRunFraction = 2.0 / 3
+	// tokenIntervalFraction of a contract's time between tokens is the worker's. The rest is for the network.
+	tokenIntervalFraction = 0.9
 	// shareTolerance is the factor by which a contract's mean job may exceed the nominal one within its slot share.
 	shareTolerance = 1.1
 )
@@ -33,6 +35,8 @@ type terms struct {
 	// share is in slots, and deadline in seconds.
 	share, deadline    float64
 	concurrency, burst int32
+	// tokenInterval is Placement.TokenInterval.
+	tokenInterval time.Duration
 }
 
 // budgets are what the contracts of all shards claim of a pool, in slots and seconds.
@@ -174,6 +178,9 @@ func (v *inventory) addContracts(p *pool, contracts []catalog.Contract) {
 			deadline:    min(f.deadline, deadline),
 			burst:       max(f.burst, int32(min(contract.Burst, math.MaxInt32/4))),
 			concurrency: max(f.concurrency, int32(budget.GetConcurrency(contract))),
+		}
+		if rate := contract.MinOutputTokensPerSecond; rate != 0 {
+			f.tokenInterval = toDuration(tokenIntervalFraction / float64(rate))
 		}
 	}
 	roundUp := func(slots float64) int32 { return int32(math.Ceil(min(slots, math.MaxInt32/2) - minDivisorSeconds)) }

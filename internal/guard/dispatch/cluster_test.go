@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -28,10 +29,13 @@ type request struct {
 	start                      protocol.Time // on the worker, or 0
 	promptTokens, outputTokens uint32
 	// healthyService is the simulator's time for the request without faults, or 0 if it has not ended.
-	healthyService time.Duration
-	closed         bool
+	healthyService, healthyFirstToken time.Duration
+	closed                            bool
 	// maxSlots is the Placement.MaxSlots of the latest assignment.
 	maxSlots uint32
+	// outcome is set when the request closes, at closedAt.
+	outcome  protocol.Outcome
+	closedAt protocol.Time
 }
 
 type tenantState struct {
@@ -233,7 +237,7 @@ func (c *cluster) submitRequest(t *tenantState) {
 		r.Features.Size.MaxTokens = t.statedTokens
 	}
 	if t.floorRPS > 0 {
-		r.Features.Deadline, r.Features.FloorRPS = testDeadline, t.floorRPS
+		r.Features.Deadline, r.Features.FloorRPS = c.catalog.Plans[0].Contracts[0].Deadline, t.floorRPS
 	}
 	if c.learner != nil && t.shard == 0 {
 		r.Proposal = c.learner.propose(&r.Job)
@@ -289,10 +293,20 @@ func (c *cluster) dispatchRequest(r *request, placement Placement) {
 			r.worker,
 			&protocol.Dispatch{Handle: uint64(r.Index), Shard: r.tenant.shard, Ticket: protocol.DecisionID(r.Index), Size: size,
 				Tenant: r.tenant.id,
-				Body:   fmt.Appendf(nil, `{"max_tokens":%d,"n":%d}`, r.outputTokens, r.Features.Size.GetSequences()),
+				Body:   c.buildBody(r),
 				Stream: r.Features.Stream, Assignment: placement.ToAssignment(r.assignment, 0, time.Hour)},
 		)
 	})
+}
+
+// buildBody gives a batching server a prompt of r.promptTokens that it has not cached.
+func (c *cluster) buildBody(r *request) []byte {
+	var prompt string
+	if c.simulator.Batching.Profile != "" {
+		prompt = fmt.Sprintf(`,"ignore_eos":true,"messages":[{"role":"user","content":"%05x %s"}]`,
+			r.Index, strings.Repeat("a ", int(r.promptTokens-1)))
+	}
+	return fmt.Appendf(nil, `{"max_tokens":%d,"n":%d%s}`, r.outputTokens, r.Features.Size.GetSequences(), prompt)
 }
 
 func (c *cluster) handleResult(handle uint64, state protocol.JobState, outcome *protocol.Outcome) {
@@ -328,7 +342,7 @@ func (c *cluster) drainQueue(scheduler *Scheduler) {
 
 func (c *cluster) closeRequest(r *request, outcome *protocol.Outcome) {
 	c.schedulers[r.tenant.shard].Finish(c.Now, &r.Job, outcome)
-	r.closed = true
+	r.closed, r.outcome, r.closedAt = true, *outcome, c.Now
 	c.recordOutcome(r, outcome)
 }
 
@@ -386,7 +400,7 @@ func (c *cluster) RecordStart(start executionlog.Start) {
 func (c *cluster) RecordEnd(end executionlog.End) {
 	r := c.executions[string(end.Execution)]
 	delete(c.executions, string(end.Execution))
-	r.healthyService = end.HealthyService
+	r.healthyService, r.healthyFirstToken = end.HealthyService, end.HealthyFirstToken
 	c.running[r.worker] -= c.getSlotCount(r)
 	c.recordSlotTime(r, end.State == executionlog.Completed)
 }

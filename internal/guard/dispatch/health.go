@@ -52,7 +52,8 @@ const (
 type health struct {
 	// logRatio is the smoothed log(actual / predicted execution time).
 	logRatio float64
-	// reportedSlowUntil is not 0 for one deadline after the worker has rejected a job because its tokens are overdue.
+	// reportedSlowUntil is not 0 while the worker should be reading a prompt, and for one deadline after it has
+	// rejected a job because its tokens are overdue.
 	reportedSlowUntil protocol.Time
 	// isStalled is set from a far overdue job or slot until a job completes at the usual speed.
 	isStalled bool
@@ -168,6 +169,10 @@ func (w *worker) recordRejection(now protocol.Time, job *Job) {
 	job.rejectingWorker = w
 	if job.slotCount > 1 {
 		return // It needs all its slots at once, so its rejection says nothing about the worker.
+	}
+	if now < job.startsBy && job.isTimely && now.Sub(w.pool.largePromptAt) < toDuration(job.flow.deadline) {
+		w.reportedSlowUntil = max(w.reportedSlowUntil, now.Add(toDuration(job.flow.deadline/cancelDeadlineDivisor)))
+		return // It is probably reading a prompt.
 	}
 	if job.isSlowIfRejected && now < job.startsBy {
 		job.wasRejectedAsSlow = true

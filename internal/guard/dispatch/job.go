@@ -119,7 +119,8 @@ type Placement struct {
 	IsExclusive, IsLight                   bool
 	MaxSlots, UnreservedSlots              uint32
 	PreemptAfter, MaxWait                  time.Duration
-	Deadline, MinRunTime, MaxPromptDelay   time.Duration
+	Deadline, MinRunTime                   time.Duration
+	TokenInterval, MaxPromptDelay          time.Duration
 }
 
 // ToAssignment returns the placement as a worker receives it.
@@ -139,6 +140,7 @@ func (p *Placement) ToAssignment(id, watermark protocol.AssignmentID, timeout ti
 		MaxWait:          p.MaxWait,
 		Deadline:         p.Deadline,
 		MinRunTime:       p.MinRunTime,
+		TokenInterval:    p.TokenInterval,
 		MaxPromptDelay:   p.MaxPromptDelay,
 		Timeout:          timeout,
 	}

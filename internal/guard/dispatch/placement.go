@@ -84,6 +84,9 @@ func (p *pool) getBestEffortTiers(job *Job) tiers {
 	if job.mayPinSlots() && free|queueable != 0 {
 		return tiers{setTrial, setPinnable, setSlow}
 	}
+	if job.waitsForPrompts() && free != 0 && p.sets.nonEmpty&setFree != 0 {
+		return tiers{setTrial, setPromptRoom}
+	}
 	return tiers{setTrial, free, setSlow, queueable}
 }
 
@@ -273,7 +276,7 @@ func (s *workerSelector) sampleWorker(job *Job, tier setMask) (best *worker) {
 	if weight > 0 {
 		sampleCount = preferenceSampleCount
 	} else if job.slotCount > 1 || tier&(setOverdue|setClaimable|setBacklog|setOtherShard) != 0 ||
-		job.isTimely && p.hasNonPreemptive && p.allottedSlots < p.slotCount {
+		job.isTimely && (job.hasLargePrompt() || p.hasNonPreemptive && p.allottedSlots < p.slotCount) {
 		sampleCount = maxSampleCount
 	}
 	var bestScore float32
@@ -325,6 +328,9 @@ func (w *worker) getPenalty(job *Job, tier setMask) (penalty float32) {
 	}
 	switch {
 	case !job.isTimely:
+		if w.reportedSlowUntil != 0 && job.hasLargePrompt() {
+			penalty += outsidePenalty
+		}
 	case w.isTooSlowFor(job):
 		penalty += tooSlowPenalty
 	case w.hasOverdueJob():

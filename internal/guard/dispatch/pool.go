@@ -65,6 +65,8 @@ type workerLoad struct {
 	pinned, unreserved int32
 	// longCount and deferredCount are the slots of the jobs with isLong and with isDeferred.
 	longCount, deferredCount int32
+	// promptExcess is the slots that get no large best-effort prompt, because it would wait too long.
+	promptExcess float32
 	// addressRange has the workers with the same address.
 	addressRange  positionRange
 	declaredSlots uint32
@@ -101,6 +103,8 @@ type pool struct {
 	hasTrials bool
 	// bestEffortAssignedAt is the last assignment of a best-effort job.
 	bestEffortAssignedAt protocol.Time
+	// largePromptAt is the last assignment of a job with hasLargePrompt.
+	largePromptAt protocol.Time
 
 	flowsByTenant idTable[protocol.TenantID, flow]
 	flows         []*flow
@@ -124,6 +128,8 @@ type pool struct {
 	// fairUsage is flow.usage per unit of weight, averaged over the used slots. Under
 	// overload most slots go to tenants at the max-min fair level, so it is near that level.
 	fairUsage float64
+	// slotExecution is flow.meanExecution, averaged over those slots.
+	slotExecution float64
 	// assuredMean and assuredPeak are recent values of countAssuredSlots.
 	assuredMean, assuredPeak float64
 
@@ -192,6 +198,9 @@ func (p *pool) classifyNormalWorker(w *worker) (sets setMask) {
 	}
 	if w.assigned < w.slots {
 		sets |= setFree
+		if w.hasRoomForPrompt() {
+			sets |= setPromptRoom
+		}
 	} else if p.overlap > 0 && !w.congested && w.pinned < w.slots &&
 		float64(w.assigned) < float64(w.slots)+float64(w.slots-w.pinned)*2*p.overlap+1 {
 		sets |= setQueueable
@@ -308,7 +317,7 @@ func (p *pool) refresh(now protocol.Time) {
 	p.resizeSubsets()
 	p.removeUnusedLinks(now)
 	p.decayPreferences()
-	var usageSum, weightedSum float64
+	var usageSum, weightedSum, executionSum float64
 	for _, f := range p.flows {
 		f.chargeUsage(now)
 		f.noise.refresh()
@@ -317,8 +326,10 @@ func (p *pool) refresh(now protocol.Time) {
 			f.usage = 0
 		}
 		usageSum, weightedSum = usageSum+f.usage, weightedSum+f.usage*f.usage/f.weight
+		executionSum += f.usage * f.meanExecution
 		p.reorderFlow(f, rankBestEffort)
 		p.reorderFlow(f, rankProtected)
 	}
 	p.fairUsage = weightedSum / max(usageSum, minDecayedValue)
+	p.slotExecution = executionSum / max(usageSum, minDecayedValue)
 }

@@ -45,7 +45,7 @@ func (s *workerSelector) recordPreference(now protocol.Time, job *Job) {
 // preferences do not apply.
 func (s *workerSelector) getPreferenceWeight(job *Job, tier setMask) float32 {
 	p := job.flow.pool
-	if tier&setFree == 0 || s.monitor.fallback || p.preferenceSum == 0 ||
+	if tier&(setFree|setPromptRoom) == 0 || s.monitor.fallback || p.preferenceSum == 0 ||
 		p.lastCompletion.Sub(p.preferredAt) > preferenceLifetime ||
 		!job.isLarge() {
 		return 0

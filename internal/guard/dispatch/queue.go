@@ -26,7 +26,8 @@ const (
 	maxShedFor = 100 * time.Millisecond
 	// keyClassStep exceeds every protocol.Time, so a multiple of it orders the keys of a heap by class first.
 	keyClassStep = 1 << 52
-	// laneCount is for the best-effort jobs with and without isLong, and with and without mayPinSlots.
+	// laneCount is for the best-effort jobs with and without isLong, and with and without mayPinSlots or
+	// waitsForPrompts.
 	laneCount = 4
 )
 
@@ -73,7 +74,7 @@ func (j *Job) findQueue() (*flowQueue, *minHeap[flowQueue]) {
 		if j.isLong {
 			j.laneIndex++
 		}
-		if j.mayPinSlots() {
+		if j.mayPinSlots() || j.waitsForPrompts() {
 			j.laneIndex += 2
 		}
 	}
@@ -280,11 +281,16 @@ func (p *pool) isLight(f *flow) bool {
 	return max(f.usage, float64(f.counts[rankBestEffort]-1)) <= p.fairUsage*f.weight/2
 }
 
-// isBelowFairShare reports whether f holds fewer best-effort slots than its weight gives it. Its queue must then not
-// run empty: each slot that went to a tenant of longer requests would stay there for that much longer.
+// isBelowFairShare reports whether f holds fewer best-effort slots than its weight gives it, or would after a pause in
+// its arrivals: each slot that went to a tenant of longer requests would stay there for that much longer.
+// Its queue must then not run empty.
 func (p *pool) isBelowFairShare(f *flow) bool {
-	const tolerance = 0.97
-	return p.isLight(f) || f.usage < tolerance*p.fairUsage*f.weight && float64(f.counts[rankBestEffort]) <= 2*f.usage
+	const tolerance, shortFraction = 0.05, 0.75
+	limit := 1 - tolerance
+	if f.meanExecution < shortFraction*p.slotExecution {
+		limit = 1 + 2*tolerance
+	}
+	return p.isLight(f) || f.usage < limit*p.fairUsage*f.weight && float64(f.counts[rankBestEffort]) <= 2*f.usage
 }
 
 // checkQueueRoom reports whether a best-effort job may wait, and for how long

@@ -102,7 +102,9 @@ type scenario struct {
 	tenants                     []tenantSpec
 	newLearner                  func(*cluster) learner
 	actions                     []action
-	measureFrom, runTime        time.Duration
+	// changeCatalog, unless nil, adjusts the first catalog.
+	changeCatalog        func(*catalog.Catalog)
+	measureFrom, runTime time.Duration
 }
 
 type action struct {
@@ -180,7 +182,11 @@ func (s *scenario) buildCatalog() *catalog.Catalog {
 		tenants[index] = virtualcluster.Tenant{Name: fmt.Sprint(index + 1), Shard: spec.shard, Weight: spec.weight,
 			FloorRPS: spec.floorRPS, Deadline: testDeadline}
 	}
-	return virtualcluster.BuildCatalog("sim", s.shards, workers, tenants)
+	built := virtualcluster.BuildCatalog("sim", s.shards, workers, tenants)
+	if s.changeCatalog != nil {
+		s.changeCatalog(built)
+	}
+	return built
 }
 
 // tenantResult counts the requests that arrived after scenario.measureFrom.

@@ -9,6 +9,8 @@ type setMask uint16
 const (
 	// setFree workers have a free slot.
 	setFree setMask = 1 << iota
+	// setPromptRoom workers also have worker.hasRoomForPrompt.
+	setPromptRoom
 	// setQueueable workers have no free slot, but room in the queue that hides the commit delay.
 	setQueueable
 	// setPinnable workers are in one of those two, and can preempt any job or have room in this shard's part of

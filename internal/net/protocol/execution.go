@@ -19,6 +19,9 @@ const (
 	PriorityBestEffort
 )
 
+// LargePromptTokens is the size from which a prompt counts toward the budgets of other jobs on a batching server.
+const LargePromptTokens = 512
+
 // Assignment is the committed permission to start a ticket on one worker.
 //
 // The worker's start check keeps, for each shard, the highest Watermark seen and
@@ -55,8 +58,11 @@ type Assignment struct {
 	// MinRunTime is how long a job of PriorityBorrowed keeps its slots. Until then, only a job of PriorityConforming
 	// that would otherwise miss its Deadline can preempt it.
 	MinRunTime time.Duration
-	// MaxPromptDelay, unless 0, is for a best-effort job on a server that cannot cancel a prompt. It bounds the summed
-	// time of one input of each running embeddings job, and the conversion of a unary job's schemas.
+	// TokenInterval, unless 0, is the longest mean time between the tokens of this assured stream.
+	TokenInterval time.Duration
+	// MaxPromptDelay, unless 0, says that contracts need the server's prompt queue to stay below that time. On a server
+	// that cannot cancel a prompt, it bounds the summed time of one input of each running best-effort embeddings job,
+	// and the conversion of a unary job's schemas.
 	MaxPromptDelay time.Duration
 	// Timeout is the time left until request_timeout; the worker then ends the job with CodeTimeout.
 	Timeout time.Duration
@@ -67,15 +73,16 @@ func (a *Assignment) Code(c *codec.Coder) {
 	codec.Uint(c, &a.ID)
 	codec.Delta(c, &a.Watermark, a.ID)
 	codec.Uint(c, &a.Priority)
-	hasRareFields := a.MaxSlots|a.UnreservedSlots != 0 || a.MinRunTime|a.MaxPromptDelay != 0
+	hasRareFields := a.MaxSlots|a.UnreservedSlots != 0 || a.MinRunTime|a.TokenInterval|a.MaxPromptDelay != 0
 	codec.Flags(c, &a.Preempt, &a.PreemptsBorrowed, &a.RejectEarly, &a.IsExclusive, &a.IsLight, &hasRareFields)
 	if hasRareFields {
 		codec.Uint(c, &a.MaxSlots)
 		codec.Uint(c, &a.UnreservedSlots)
 		codec.Duration(c, &a.MinRunTime)
+		codec.Duration(c, &a.TokenInterval)
 		codec.Duration(c, &a.MaxPromptDelay)
 	} else if c.IsDecoding() {
-		a.MaxSlots, a.UnreservedSlots, a.MinRunTime, a.MaxPromptDelay = 0, 0, 0, 0
+		a.MaxSlots, a.UnreservedSlots, a.MinRunTime, a.TokenInterval, a.MaxPromptDelay = 0, 0, 0, 0, 0
 	}
 	codec.Duration(c, &a.PreemptAfter)
 	codec.Duration(c, &a.MaxWait)

@@ -152,6 +152,7 @@ func (b *Backend) learnServer(ctx context.Context) error {
 			unaryTokenTime = max(p.probeTime, b.worker.MeasuredTokenTime, time.Microsecond)
 		}
 		host.SetUnaryTokenTime(b.worker, unaryTokenTime)
+		b.worker.SharesSteps = !p.isLlamaCpp && p.progress != progressOllama && !p.hasOllamaFingerprint
 		cancelDelay = b.worker.CancelDelay.String()
 		prefillTokenTime = b.worker.PrefillTokenTime
 		stopsOnHalfClose = b.stopsOnHalfClose

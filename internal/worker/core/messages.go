@@ -61,7 +61,9 @@ func (h *Host) acceptsJob(now protocol.Time, worker *Worker, dispatch *protocol.
 	if !worker.available || h.isClosed {
 		return false
 	}
-	return !dispatch.Assignment.RejectEarly || !worker.detectSlowdown(now) && worker.expectsSlots(now, dispatch)
+	return !dispatch.Assignment.RejectEarly ||
+		(len(worker.prompts.jobs) > 0 || !worker.detectSlowdown(now)) && worker.expectsSlots(now, dispatch) &&
+			worker.expectsPromptInTime(now, &dispatch.Assignment)
 }
 
 func isRunnable(dispatch *protocol.Dispatch) bool {

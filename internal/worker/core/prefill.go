@@ -17,7 +17,8 @@ func (h *Host) HandleFirstToken(now protocol.Time, job *Job) {
 	if job == job.Worker.promptJob {
 		job.Worker.promptJob = nil
 	}
-	if job.Worker.PrefillTokenTime != 0 {
+	job.Worker.prompts.remove(now, job, true)
+	if job.Worker.PrefillTokenTime != 0 || job.Worker.SharesSteps {
 		h.scheduleJobs(now, job.Worker)
 	}
 }

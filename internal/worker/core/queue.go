@@ -24,7 +24,8 @@ func (w *Worker) canStart(now protocol.Time, job *Job) bool {
 			return false
 		}
 	}
-	return job.SlotCount <= w.getFreeSlots() && w.mayReadPrompt(now, job) && !w.wouldPinReserve(job)
+	return job.SlotCount <= w.getFreeSlots() && w.mayReadPrompt(now, job) && !w.wouldPinReserve(job) &&
+		w.fitsPromptBudgets(now, job)
 }
 
 // wouldPinReserve reports whether starting job would exceed its UnreservedSlots.
@@ -44,6 +45,10 @@ func (w *Worker) countSlots(job *Job, sign int) {
 // submitJob starts a new job or queues it.
 func (h *Host) submitJob(now protocol.Time, job *Job, body []byte) {
 	worker, assignment := job.Worker, &job.Assignment
+	job.deadline = now.Add(assignment.Timeout)
+	if assignment.MaxWait > 0 {
+		job.deadline = min(job.deadline, now.Add(assignment.MaxWait))
+	}
 	if worker.canStart(now, job) {
 		h.startJob(now, job, body)
 		return
@@ -51,10 +56,6 @@ func (h *Host) submitJob(now protocol.Time, job *Job, body []byte) {
 	job.buffer = append(job.buffer, body...)
 	h.queuedBytes[assignment.Priority] += len(body)
 	worker.queued[getQueueIndex(assignment)].pushBack(job)
-	job.deadline = now.Add(assignment.Timeout)
-	if assignment.MaxWait > 0 {
-		job.deadline = min(job.deadline, now.Add(assignment.MaxWait))
-	}
 	wakeup := job.deadline
 	if assignment.Preempt && assignment.PreemptAfter > 0 {
 		wakeup = min(wakeup, now.Add(assignment.PreemptAfter))
@@ -80,6 +81,9 @@ func (h *Host) startJob(now protocol.Time, job *Job, body []byte) {
 	worker.countSlots(job, 1)
 	worker.startCount++
 	worker.recordPromptDelays(now, job)
+	if worker.hasBudgetedPrompt(job) {
+		worker.prompts.add(now, job)
+	}
 	h.Counters.Started++
 	h.timers.Schedule(&job.timer, job.deadline)
 	for _, target := range job.attachments {
@@ -91,16 +95,19 @@ func (h *Host) startJob(now protocol.Time, job *Job, body []byte) {
 
 // scheduleJobs fills the free slots from the queue, then preempts for the jobs that remain.
 func (h *Host) scheduleJobs(now protocol.Time, worker *Worker) {
+	h.enforcePromptBudgets(now, worker) // It may end a prompt.
 	h.startQueuedJobs(now, worker)
+	h.enforcePromptBudgets(now, worker)
 	if worker.CancelDelay >= 0 {
 		h.preemptJobs(now, worker)
 	}
 }
 
 // startQueuedJobs starts jobs strictly in order: the free slots stay idle until there are enough for the first job.
-// Only a job that waits for unreserved slots is overtaken, by those that need none.
+// Only a job that waits for unreserved slots or for its prompt is overtaken, by those that need not wait for the same.
+// A best-effort prompt that lacks credit is also overtaken by shorter ones.
 func (h *Host) startQueuedJobs(now protocol.Time, worker *Worker) {
-	areUnreservedSlotsAwaited := false
+	areUnreservedSlotsAwaited, isPromptAwaited := false, false
 	for index := range worker.queued {
 		for next := worker.queued[index].first; next != nil; {
 			job := next
@@ -115,6 +122,12 @@ func (h *Host) startQueuedJobs(now protocol.Time, worker *Worker) {
 			case !worker.mayReadPrompt(now, job):
 				h.scheduleAfterPrompt(now, job)
 				return
+			case isPromptAwaited && worker.hasBudgetedPrompt(job) && job.Assignment.Deadline == 0:
+			case !worker.fitsPromptBudgets(now, job):
+				isPromptAwaited = isPromptAwaited || index < queueCount-1 || len(worker.prompts.jobs) > 0
+				if job.Assignment.Deadline != 0 || len(worker.prompts.jobs) == 0 {
+					h.timers.Schedule(&job.timer, min(job.deadline, now.Add(creditPollInterval)))
+				}
 			default:
 				h.dequeueJob(job)
 				h.startJob(now, job, job.buffer)

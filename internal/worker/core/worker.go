@@ -20,6 +20,9 @@ type Worker struct {
 	Problem string
 	// MeasuredTokenTime is the time between a sequence's tokens as the executor measured it at its start, or 0.
 	MeasuredTokenTime time.Duration
+	// SharesSteps is set by an executor whose server batches the jobs, and can cancel a prompt; see promptbudget.go.
+	// It must call Host.HandleFirstToken for each stream.
+	SharesSteps bool
 
 	executor   Executor
 	available  bool
@@ -41,6 +44,7 @@ type Worker struct {
 	alarms      map[protocol.TenantID]tenantAlarms
 	// promptJob is the best-effort job whose uncancellable prompt may still be in progress, or nil.
 	promptJob *Job
+	prompts   promptQueue
 }
 
 // GetUsedSlots returns the count of occupied slots.

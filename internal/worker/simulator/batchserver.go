@@ -176,13 +176,17 @@ func (b *batchServer) finishStep(now protocol.Time) {
 		state := e.batch
 		state.isAdvanced = false
 		generated := state.countGeneratedTokens()
-		if generated > 0 && state.firstToken == 0 {
+		isFirstToken := generated > 0 && state.firstToken == 0
+		if isFirstToken {
 			state.firstToken = now.Sub(e.start)
 		}
 		isFinished := generated >= max(e.outputTokens, 1)
 		if e.isStreaming() && generated > e.generated && (isFinished || stepEnd >= state.nextEmit) {
 			state.nextEmit = stepEnd.Add(b.simulator.getChunkInterval(e))
 			b.simulator.emitTokens(now, e, generated)
+		}
+		if isFirstToken && e.job.Stream {
+			b.simulator.host.HandleFirstToken(now, e.job)
 		}
 		if isFinished {
 			b.endExecution(now, e)

@@ -84,6 +84,7 @@ func (s *Simulator) AddWorker(registration protocol.Registration) *core.Worker {
 		executor = added.batchServer
 	}
 	added.worker = s.host.AddWorker(registration, executor)
+	added.worker.SharesSteps = added.batchServer != nil
 	s.devices = append(s.devices, added)
 	return added.worker
 }

@@ -1,0 +1,54 @@
+package dispatch
+
+import (
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+// On a batching server, prompts wait for each other beside free slots. The worker enforces the contracts' budgets for
+// that (worker/core/promptbudget.go). This file only steers jobs away from long waits.
+
+const (
+	// typicalPromptTokenTime is that of a small model. On a slower worker, rejections extend the avoidance.
+	typicalPromptTokenTime = 30 * time.Microsecond
+	// promptWaitDivisor gives the part of queue_timeout for which a best-effort prompt should wait on its worker.
+	promptWaitDivisor = 5
+	// promptLimitGain is the weight of one job in worker.promptExcess.
+	promptLimitGain = 0.25
+)
+
+func (j *Job) hasLargePrompt() bool {
+	return j.Features.Size.GetPrefillTokens() >= protocol.LargePromptTokens
+}
+
+// waitsForPrompts reports whether a batching server would read the job's prompt only after the earlier ones.
+func (j *Job) waitsForPrompts() bool {
+	p := j.flow.pool
+	return j.hasLargePrompt() && !j.isTimely && p.minDeadline > 0 && p.prefillTokenTime == 0 && p.unaryTokenTime == 0
+}
+
+// recordLargePrompt steers timely jobs away from w while it should be reading an assured prompt.
+func (w *worker) recordLargePrompt(now protocol.Time, job *Job) {
+	w.pool.largePromptAt = now
+	if job.rank != rankBestEffort {
+		tokenCount := job.Features.Size.GetPrefillTokens()
+		w.reportedSlowUntil = max(w.reportedSlowUntil, now).Add(typicalPromptTokenTime * time.Duration(tokenCount))
+	}
+}
+
+// adjustPromptLimit moves w.promptExcess toward the value with which job would have waited for targetWait.
+func (w *worker) adjustPromptLimit(job *Job, wait, targetWait time.Duration) {
+	execution := w.pool.meanExecution
+	limit := float32(float64(job.assignedAtStart) * (targetWait.Seconds() + execution) / (wait.Seconds() + execution))
+	current := float32(w.declaredSlots) - w.promptExcess
+	if wait < targetWait {
+		limit = max(limit, current)
+	}
+	w.promptExcess = max(w.promptExcess+promptLimitGain*(current-limit), 0)
+}
+
+// hasRoomForPrompt reports whether a job with waitsForPrompts should start on w in time.
+func (w *worker) hasRoomForPrompt() bool {
+	return float32(w.assigned)+w.promptExcess <= float32(w.declaredSlots) || w.counts[rankBestEffort] == 0
+}

@@ -1,0 +1,230 @@
+package core
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+// A batching server reads prompts in their order of arrival, whatever their priority, and each step that has a part of
+// one delays a token of every running job. So the worker keeps that queue itself, and gives the server a prompt only
+// within the budgets of the assured jobs:
+//
+//   - First token: a job with a Deadline goes before the waiting prompts. One that is being read has
+//     Deadline / promptWaitDivisor to end, and is then preempted if it is best-effort.
+//   - Token rate: a stream with a TokenInterval has a credit, which is the time by which it is ahead of that rate.
+//     A prompt starts when every credit covers it. A best-effort one is preempted if a credit runs out.
+//
+// The estimate of a prompt's time only decides when it starts. The measurements are in journal/prompt-budgets.md.
+const (
+	promptWaitDivisor = 8
+	// maxBatchedPromptTime is the summed time of the prompts that a server may have at once, unless it has only one.
+	maxBatchedPromptTime = 100 * time.Millisecond
+	// A prompt without a Deadline starts only within this part of each TokenInterval. The rest is for those with one.
+	lentIntervalFraction = 0.7
+	// creditPollInterval is the time between two checks of the credits while a prompt waits for them.
+	creditPollInterval = 10 * time.Millisecond
+	// initialPromptTokenTime is promptTimes before the first measurement.
+	initialPromptTokenTime = 50 * time.Microsecond
+	// An estimate moves halfway to a longer sample. It moves slowly to a shorter one, which may have been cached.
+	promptTimeDecayDivisor = 16
+)
+
+// promptTimes is an upper estimate of the nanoseconds for each token, or 0, by getPromptClass.
+type promptTimes [promptClassCount]time.Duration
+
+// promptClassCount covers prompts of up to 2 million tokens.
+const promptClassCount = 48
+
+// getPromptClass has four classes for each doubling from protocol.LargePromptTokens.
+func getPromptClass(tokenCount uint32) int {
+	return min(int(4*math.Log2(float64(tokenCount)/protocol.LargePromptTokens)), promptClassCount-1)
+}
+
+// predict falls back on the nearest measured class of shorter prompts.
+func (t *promptTimes) predict(tokenCount uint32) time.Duration {
+	for class := getPromptClass(tokenCount); class >= 0 && t != nil; class-- {
+		if t[class] != 0 {
+			return t[class] * time.Duration(tokenCount)
+		}
+	}
+	return initialPromptTokenTime * time.Duration(tokenCount)
+}
+
+func (t *promptTimes) train(tokenCount uint32, duration time.Duration) {
+	estimate, sample := &t[getPromptClass(tokenCount)], max(duration/time.Duration(tokenCount), 1)
+	switch {
+	case *estimate == 0:
+		*estimate = sample
+	case sample > *estimate:
+		*estimate += (sample - *estimate) / 2
+	default:
+		*estimate -= (*estimate - sample) / promptTimeDecayDivisor
+	}
+}
+
+// promptQueue is the large prompts that a batching server has, in order.
+type promptQueue struct {
+	jobs []*Job
+	// firstStart is when the server began the first of them.
+	firstStart protocol.Time
+	times      *promptTimes // nil until the first measurement
+}
+
+func (w *Worker) hasBudgetedPrompt(job *Job) bool {
+	return w.SharesSteps && job.Size.GetPrefillTokens() >= protocol.LargePromptTokens
+}
+
+func (q *promptQueue) predict(job *Job) time.Duration {
+	return q.times.predict(job.Size.GetPrefillTokens())
+}
+
+func (q *promptQueue) add(now protocol.Time, job *Job) {
+	if len(q.jobs) == 0 {
+		q.firstStart = now
+	}
+	q.jobs = append(q.jobs, job)
+}
+
+// remove forgets job, if it is in the queue.
+func (q *promptQueue) remove(now protocol.Time, job *Job, hasFirstToken bool) {
+	index := slices.Index(q.jobs, job)
+	if index == 0 {
+		// Prompts that end in the same step have been read together.
+		if duration := now.Sub(q.firstStart); hasFirstToken && duration >= time.Millisecond {
+			if q.times == nil {
+				q.times = new(promptTimes)
+			}
+			q.times.train(job.Size.GetPrefillTokens(), duration)
+		}
+		q.firstStart = now
+	}
+	if index >= 0 {
+		q.jobs = slices.Delete(q.jobs, index, index+1)
+	}
+}
+
+// getBacklog returns the estimated time that the server still needs for the prompts.
+func (q *promptQueue) getBacklog(now protocol.Time) (backlog time.Duration) {
+	for index, job := range q.jobs {
+		duration := q.predict(job)
+		if index == 0 {
+			duration = max(duration-now.Sub(q.firstStart), duration/promptWaitDivisor)
+		}
+		backlog += duration
+	}
+	return backlog
+}
+
+// getCredit returns the time for which the job's next token can wait for the prompt of reading, and false if it has
+// no such limit.
+func (w *Worker) getCredit(now protocol.Time, job, reading *Job) (credit time.Duration, isLimited bool) {
+	interval := job.Assignment.TokenInterval
+	if reading.phase == phaseQueued && reading.Assignment.Deadline == 0 {
+		interval = time.Duration(float64(interval) * lentIntervalFraction)
+	}
+	if interval == 0 || !job.hasToken {
+		return interval, interval != 0
+	}
+	tokenCount, _ := w.executor.CountTokens(now, job)
+	return interval*time.Duration(tokenCount/job.getParallelism()) - now.Sub(job.start.Add(job.outcome.FirstToken)), true
+}
+
+// fitsPromptBudgets reports whether a batching server may get the job's prompt now.
+func (w *Worker) fitsPromptBudgets(now protocol.Time, job *Job) bool {
+	if !w.hasBudgetedPrompt(job) {
+		return true
+	}
+	assignment := &job.Assignment
+	duration, backlog := w.prompts.predict(job), w.prompts.getBacklog(now)
+	if deadline := assignment.Deadline; deadline != 0 {
+		maxWait := min(max(deadline-deadline/delayDivisor-backlog-duration, deadline/delayDivisor), deadline/2)
+		if duration > deadline-deadline/promptWaitDivisor {
+			maxWait = deadline // P7 does not cover it.
+		}
+		if now >= min(job.arrival.Add(maxWait), job.deadline.Add(-2*creditPollInterval)) {
+			return true // Its own first token has no more time.
+		}
+	}
+	if assignment.Deadline == 0 && assignment.MaxPromptDelay != 0 && backlog != 0 &&
+		backlog+duration > min(assignment.MaxPromptDelay, maxBatchedPromptTime) {
+		return false
+	}
+	for other := range w.iterateRunningAssuredJobs {
+		credit, isLimited := w.getCredit(now, other, job)
+		if other.hasToken {
+			credit -= backlog
+		}
+		if isLimited && credit < duration {
+			return false
+		}
+	}
+	return true
+}
+
+// expectsPromptInTime reports whether a new job's prompt should start before it would preempt another.
+func (w *Worker) expectsPromptInTime(now protocol.Time, assignment *protocol.Assignment) bool {
+	backlog := w.prompts.getBacklog(now)
+	for index := range deadlineQueueCount {
+		for job := w.queued[index].first; job != nil; job = job.next {
+			if w.hasBudgetedPrompt(job) {
+				backlog += w.prompts.predict(job)
+			}
+		}
+	}
+	return assignment.Deadline == 0 || backlog <= assignment.Deadline/promptWaitDivisor
+}
+
+// enforcePromptBudgets preempts the best-effort prompts that have used up an assured job's budget.
+func (h *Host) enforcePromptBudgets(now protocol.Time, w *Worker) {
+	if len(w.prompts.jobs) == 0 {
+		return
+	}
+	for _, job := range slices.Clone(w.prompts.jobs) {
+		if job.phase != phaseRunning {
+			continue
+		}
+		wakeup := job.deadline
+		if !job.Stream && job == w.prompts.jobs[0] { // Its first token is hidden.
+			wakeup = min(wakeup, w.prompts.firstStart.Add(w.prompts.predict(job)))
+			if wakeup <= now {
+				w.prompts.remove(now, job, false)
+				continue
+			}
+		}
+		if job.Assignment.Priority == protocol.PriorityBestEffort && w.CancelDelay >= 0 {
+			budgetEnd := w.getPromptBudgetEnd(now, job)
+			if budgetEnd <= now && job.Stream {
+				h.cancelJob(now, job, protocol.CodePreempted)
+				continue
+			}
+			wakeup = min(wakeup, max(budgetEnd, now.Add(creditPollInterval)))
+		}
+		h.timers.Schedule(&job.timer, wakeup)
+	}
+}
+
+// getPromptBudgetEnd returns when the first assured job can wait no longer for the prompt of reading.
+func (w *Worker) getPromptBudgetEnd(now protocol.Time, reading *Job) protocol.Time {
+	end := reading.deadline
+	addFirstToken := func(job *Job) {
+		if deadline := job.Assignment.Deadline; deadline != 0 && job.Assignment.Preempt && now.Sub(job.arrival) < deadline {
+			end = min(end, job.arrival.Add(deadline/promptWaitDivisor))
+		}
+	}
+	for index := range deadlineQueueCount {
+		for job := w.queued[index].first; job != nil; job = job.next {
+			addFirstToken(job)
+		}
+	}
+	for job := range w.iterateRunningAssuredJobs {
+		if !job.hasToken && job.start >= reading.start {
+			addFirstToken(job)
+		} else if credit, isLimited := w.getCredit(now, job, reading); isLimited && job.hasToken {
+			end = min(end, now.Add(credit))
+		}
+	}
+	return end
+}

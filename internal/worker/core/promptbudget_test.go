@@ -1,0 +1,75 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/worker/core"
+)
+
+func newBatchingFixture() *fixture {
+	f := newFixture(core.NewDefaultLimits(), 8, 0)
+	f.worker.SharesSteps, f.tokenCounts = true, map[uint64]uint32{}
+	return f
+}
+
+// withPrompt gives a stream a prompt whose first estimate is duration.
+func withPrompt(duration time.Duration) option {
+	return func(d *protocol.Dispatch) {
+		d.Stream, d.Size.PromptTokens = true, uint32(duration/(50*time.Microsecond))
+	}
+}
+
+func withLentPrompt(duration time.Duration) option {
+	return func(d *protocol.Dispatch) {
+		withPrompt(duration)(d)
+		d.Assignment.Priority, d.Assignment.MaxPromptDelay = protocol.PriorityBestEffort, time.Second
+	}
+}
+
+func TestAssuredPromptOvertakesWaitingPromptsAndThenPreemptsOne(t *testing.T) {
+	f := newBatchingFixture()
+	f.sendDispatch(1, withLentPrompt(5*time.Second))
+	f.sendDispatch(2, withLentPrompt(time.Second))
+	f.sendDispatch(3, withRejectEarly, withPrompt(time.Second), withDeadline(4*time.Second))
+	assert.Equal(t, protocol.JobRejected, f.Results[3].State, "another worker may be sooner")
+	f.sendDispatch(4, withPreemption(time.Second), withPrompt(time.Second), withDeadline(4*time.Second))
+	assert.Equal(t, []uint64{1, 4}, f.started)
+	f.advanceTime(499 * time.Millisecond)
+	assert.Empty(t, f.cancelled)
+	f.advanceTime(time.Millisecond)
+	assert.Equal(t, []uint64{1}, f.cancelled)
+	f.completeJob(1)
+	f.host.HandleFirstToken(f.now, f.jobs[4])
+	assert.Equal(t, []uint64{1, 4, 2}, f.started)
+}
+
+func TestPromptWaitsForTheCreditOfAStreamAndEndsWithIt(t *testing.T) {
+	f := newBatchingFixture()
+	f.sendDispatch(1, withPrompt(0), func(d *protocol.Dispatch) { d.Assignment.TokenInterval = 100 * time.Millisecond })
+	f.host.HandleFirstToken(f.now, f.jobs[1])
+	f.tokenCounts[1] = 5
+	f.sendDispatch(2, withLentPrompt(time.Second))
+	f.advanceTime(100 * time.Millisecond)
+	assert.Len(t, f.started, 1)
+	f.tokenCounts[1] = 20
+	f.advanceTime(10 * time.Millisecond)
+	assert.Len(t, f.started, 2)
+	f.advanceTime(1800 * time.Millisecond)
+	assert.Empty(t, f.cancelled)
+	f.advanceTime(100 * time.Millisecond)
+	assert.Equal(t, []uint64{2}, f.cancelled, "the prompt is longer than its estimate, and 20 tokens allow 2 s")
+}
+
+func TestUnaryPromptEndsAtItsEstimate(t *testing.T) {
+	f := newBatchingFixture()
+	f.sendDispatch(1, withLentPrompt(time.Second), func(d *protocol.Dispatch) { d.Stream = false })
+	f.sendDispatch(2, withLentPrompt(time.Second))
+	f.advanceTime(999 * time.Millisecond)
+	assert.Len(t, f.started, 1)
+	f.advanceTime(time.Millisecond)
+	assert.Len(t, f.started, 2)
+}
