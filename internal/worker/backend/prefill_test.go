@@ -88,7 +88,7 @@ func TestLlamaServerPreemptsAPromptThatDelaysAConformingJob(t *testing.T) {
 	f.lastID++
 	dispatch := workertest.NewDispatch(f.backend.worker.Incarnation, f.lastID, llamaChat+`"max_tokens":50}`)
 	dispatch.Assignment.Preempt = true
-	dispatch.Assignment.MaxWait = time.Second
+	dispatch.Assignment.MaxWait, dispatch.Assignment.Deadline = time.Second, 3*time.Second
 	f.Update(func(now protocol.Time, host *core.Host) { host.HandleDispatch(now, f.replies.Session, dispatch) })
 	result, _ := f.waitForResult(f.lastID)
 	require.True(t, result.Outcome.Billed)
