@@ -76,7 +76,8 @@ func TestRevocationClosesOpenConnectionsAndSurvivesARestart(t *testing.T) {
 		c.requireSuccess("cert", "issue", "--role", string(c.file.FindNode(name).Role), "--name", name)
 	}
 	c.waitForStatus(func(status admin.Status) bool {
-		return isHealthy(status) && hasWorkerState("worker-1", "drained")(status) && status.Learners[0].State != admin.NodeDown
+		return isHealthy(status) && hasWorkerState("worker-1", "drained")(status) &&
+			status.Learners[0].State != admin.NodeDown
 	})
 	require.NoError(t, c.dev.terminate())
 	c = startDev(t, directory)

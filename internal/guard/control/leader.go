@@ -42,9 +42,9 @@ type Leader struct {
 	gateways     []protocol.GatewayRegistration // for the next step
 	urgent       bool
 	// traffic has each shard's last report. It never expires, so that an outage does not shrink the fleet.
-	traffic        map[protocol.ShardID][]protocol.Traffic
-	hasNewTraffic  bool
-	nextStopReview time.Duration // in Elapsed
+	traffic       map[protocol.ShardID][]protocol.Traffic
+	hasNewTraffic bool
+	stops         stopReview
 }
 
 type shardReport struct {

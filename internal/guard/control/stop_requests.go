@@ -13,49 +13,56 @@ import (
 // committing WorkerStopping, under the rule of an administrator's drain. Unlike that, it ends with the registration.
 
 const (
-	// stopReviewInterval is the time between two reviews of the requests.
+	// stopReviewInterval is the time between two rounds over the requests.
 	stopReviewInterval = 500 * time.Millisecond
 	// maxStopsPerChange keeps the change within one log entry.
 	maxStopsPerChange = 500
 )
 
-// grantStops withdraws as many of the requesting workers as checkWithdrawal permits.
+// stopGroup is the workers whose requests are reviewed together. A request that must wait delays no other group.
+type stopGroup struct {
+	model protocol.ModelID
+	zone  string
+}
+
+// stopReview is the state of a round over the groups.
+type stopReview struct {
+	startsAt time.Duration // in Elapsed
+	finished []stopGroup
+}
+
+// grantStops withdraws as many of one group's workers as checkWithdrawal permits. That takes milliseconds in a large
+// fleet, so a step reviews only one group.
 func (l *Leader) grantStops(change *catalog.Change) {
-	if change.Elapsed < l.nextStopReview || len(change.Workers) > 0 || !l.workers.hasListened {
+	if change.Elapsed < l.stops.startsAt || len(change.Workers) > 0 || !l.workers.hasListened {
 		return
 	}
-	l.nextStopReview = change.Elapsed + stopReviewInterval
-	isRequesting := func(worker catalog.Worker) bool {
-		return worker.CountsAsCapacity() && l.workers.renewals[worker.ID].problems.AwaitsStop
+	var group stopGroup
+	var requests []catalog.Worker
+	for index := 0; index < len(l.catalog.Workers) && len(requests) < maxStopsPerChange; index++ {
+		worker := &l.catalog.Workers[index]
+		own := stopGroup{worker.ModelID, worker.Zone}
+		if worker.CountsAsCapacity() && l.workers.renewals[worker.ID].problems.AwaitsStop &&
+			(len(requests) == 0 || own == group) && !slices.Contains(l.stops.finished, own) {
+			group, requests = own, append(requests, *worker)
+			requests[len(requests)-1].Health = protocol.WorkerStopping
+		}
 	}
-	if !slices.ContainsFunc(l.catalog.Workers, isRequesting) {
+	if len(requests) == 0 {
+		l.stops = stopReview{startsAt: change.Elapsed + stopReviewInterval}
 		return
 	}
 	next := l.catalog.Apply(change)
-	var requests []catalog.Worker
-	for _, worker := range next.Workers {
-		if isRequesting(worker) {
-			worker.Health = protocol.WorkerStopping
-			requests = append(requests, worker)
-		}
+	isRefused := func(lastIndex int) bool {
+		return checkWithdrawal(next, applyWorkers(next, requests[:lastIndex+1])) != nil
 	}
-	// A request that must wait delays only those of its model and zone.
-	for len(requests) > 0 && len(change.Workers) < maxStopsPerChange {
-		var similar []catalog.Worker
-		first := requests[0]
-		requests = slices.DeleteFunc(requests, func(worker catalog.Worker) bool {
-			isSimilar := worker.ModelID == first.ModelID && worker.Zone == first.Zone
-			if isSimilar && len(change.Workers)+len(similar) < maxStopsPerChange {
-				similar = append(similar, worker)
-			}
-			return isSimilar
-		})
-		isRefused := func(lastIndex int) bool {
-			return checkWithdrawal(next, applyWorkers(next, similar[:lastIndex+1])) != nil
-		}
-		if !isRefused(0) {
-			granted := similar[:sort.Search(len(similar), isRefused)]
-			next, change.Workers = applyWorkers(next, granted), append(change.Workers, granted...)
-		}
+	grantedCount := len(requests)
+	if isRefused(0) {
+		grantedCount = 0
+	} else if isRefused(grantedCount - 1) {
+		grantedCount = sort.Search(grantedCount-1, isRefused)
+	}
+	if change.Workers = requests[:grantedCount]; grantedCount < maxStopsPerChange {
+		l.stops.finished = append(l.stops.finished, group)
 	}
 }
