@@ -31,7 +31,7 @@ The first version reviewed every model and zone in one step. At about 4 ms a che
 | Without `--drain-timeout`, three runs | 11, 11, 10 | 0 |
 | With it, three runs | 0, 0, 0 | 0 |
 
-**Wrong guess.** `bench` first allowed a worker 30 s to exit, which voided five runs; they missed no floor either. A drained worker without a shared
+**Wrong guess.** `bench` first allowed a worker 30 s to exit, which voided six runs; they missed no floor either. A drained worker without a shared
 store waits for the results of clients that have left: for `--result-retention`, and for a minute after an interrupted transfer.
 The scenario now shortens the first, and `bench` allows 90 s. A shared store removes that wait.
 

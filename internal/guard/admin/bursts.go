@@ -19,7 +19,8 @@ type burstLoad struct {
 func (l burstLoad) getExcess() int64 { return l.dueCount - l.startCount }
 
 // findWorstBurstLoad returns the load with the largest excess when all contracts of model burst at once, or the
-// zero value if none has one. Declared capacity is a lower bound on the workers' rate, so it allows control.DeadlineHeadroom.
+// zero value if none has one. Declared capacity is a lower bound on the workers' rate, so it allows
+// control.DeadlineHeadroom.
 func findWorstBurstLoad(model catalog.Model, plan *catalog.Plan) (worst burstLoad) {
 	var contracts []catalog.Contract
 	var floorSum float64

@@ -53,8 +53,8 @@ func DescribeZoneLoss(zone string, includesUnzoned bool) string {
 	}
 }
 
-// CheckFloorSurvival enforces catalog.SurvivalZone on the highest floors to come. It permits a change that leaves no zone's loss
-// a larger shortfall than before, so that floors can be lowered during an outage.
+// CheckFloorSurvival enforces catalog.SurvivalZone on the highest floors to come. It permits a change that leaves
+// no zone's loss a larger shortfall than before, so that floors can be lowered during an outage.
 func CheckFloorSurvival(before, after *catalog.Catalog) error {
 	if after.Survival != catalog.SurvivalZone {
 		return nil
