@@ -59,10 +59,12 @@ the last known state, marked stale.`,
 	return command
 }
 
+const groupColumns = "GROUP,LEADER,TERM,DECISIONS/S,CAPACITY/S,BUSY,REPLICAS"
+
 type namedGroup struct {
 	name string
 	admin.GroupStatus
-	decisionRate, utilization string
+	decisionRate, utilization, capacity string
 }
 
 func printStatus(output io.Writer, status *admin.Status, listAll bool) error {
@@ -96,7 +98,10 @@ func printStatus(output io.Writer, status *admin.Status, listAll bool) error {
 	}
 	groups := []namedGroup{{name: "control", GroupStatus: status.Control}}
 	for _, shard := range status.Shards {
-		group := namedGroup{fmt.Sprintf("shard-%d", shard.ID), shard.GroupStatus, "?", "?"}
+		group := namedGroup{fmt.Sprintf("shard-%d", shard.ID), shard.GroupStatus, "?", "?", "?"}
+		if shard.CapacityRPS > 0 {
+			group.capacity = strconv.FormatUint(shard.CapacityRPS, 10)
+		}
 		if shard.LeaderReported {
 			group.decisionRate = strconv.FormatUint(shard.DecisionRPS, 10)
 			group.utilization = fmt.Sprintf("%.0f%%", 100*shard.Utilization)
@@ -127,7 +132,7 @@ func printStatus(output io.Writer, status *admin.Status, listAll bool) error {
 		})
 	}
 	err := errors.Join(
-		printSection(output, "GROUP,LEADER,TERM,DECISIONS/S,BUSY,REPLICAS", groups, func(group namedGroup) []any {
+		printSection(output, groupColumns, groups, func(group namedGroup) []any {
 			var replicas []string
 			for _, replica := range group.Replicas {
 				replicas = append(replicas, fmt.Sprintf("%s (%s)", replica.Name, replica.State))
@@ -137,6 +142,7 @@ func printStatus(output io.Writer, status *admin.Status, listAll bool) error {
 				group.Leader,
 				group.Term,
 				group.decisionRate,
+				group.capacity,
 				group.utilization,
 				strings.Join(replicas, ", "),
 			}

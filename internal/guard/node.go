@@ -166,6 +166,7 @@ func runNode(ctx context.Context, config Config, identity *identity, serve func(
 	n.goroutines.Go(n.superviseReplicas)
 	n.goroutines.Go(n.measureSpeed)
 	n.goroutines.Go(n.measureSteal)
+	n.goroutines.Go(n.measureCapacity)
 	n.goroutines.Go(n.sampleContracts)
 	n.goroutines.Go(n.reportTraffic)
 	n.goroutines.Go(n.maintainLagLock)

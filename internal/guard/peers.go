@@ -37,13 +37,14 @@ func getWritableConn(l *link) *relayConn {
 
 // peer is another guard. Raft has its own link, so relayed traffic cannot delay a heartbeat.
 type peer struct {
-	member       catalog.Member
-	raft, relay  link
-	batchPacer   flushPacer
-	catalogTime  atomic.Int64  // from its last pong
-	workRate     atomic.Uint64 // likewise
-	stealPercent atomic.Uint32 // likewise
-	disconnect   context.CancelFunc
+	member           catalog.Member
+	raft, relay      link
+	batchPacer       flushPacer
+	catalogTime      atomic.Int64  // from its last pong
+	workRate         atomic.Uint64 // likewise
+	stealPercent     atomic.Uint32 // likewise
+	decisionCapacity atomic.Uint64 // likewise
+	disconnect       context.CancelFunc
 }
 
 // peerSet keeps links to the current members.
@@ -158,6 +159,7 @@ func (s *peerSet) serveLink(to *peer, link *link, conn *transport.Conn) {
 		link.HandlePong(&pong)
 		node.cacheSecret.adoptIfOlder(pong.CacheSecret)
 		to.catalogTime.Store(int64(pong.CatalogTime))
+		to.decisionCapacity.Store(pong.DecisionCapacity)
 		to.workRate.Store(pong.WorkRate)
 		to.stealPercent.Store(uint32(pong.StealPercent))
 		node.router.RecordLeaders(slices.DeleteFunc(pong.Leaders, func(leader protocol.Leader) bool {

@@ -99,7 +99,10 @@ func (r *router) ForwardReply(incarnation protocol.Incarnation, payload []byte) 
 	if gateway, isConnected := r.GetReplyRoute(pki.RoleGateway, incarnation); isConnected {
 		gateway.Enqueue(protocol.FrameShardReply, transport.Raw(payload))
 		// A gateway that had no reply in the last round is unlikely to get a second one in this round.
-		if !gateway.flushIfIdle(r.node.time.getMonotonic(), r.node.gatewayLoop.ScaleInterval(2*r.node.config.CoalesceInterval)) {
+		if !gateway.flushIfIdle(
+			r.node.time.getMonotonic(),
+			r.node.gatewayLoop.ScaleInterval(2*r.node.config.CoalesceInterval),
+		) {
 			r.unflushedGateways.add(&gateway.relayConn)
 			r.node.gatewayLoop.RequestRound()
 		}

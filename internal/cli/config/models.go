@@ -114,7 +114,11 @@ func (f *TenantsFile) validateModels(document *Document) error {
 			return document.Errorf(path, "%w", err)
 		}
 		if model.Tenants == nil && findChild(document.findNode(path), "tenants") != nil {
-			return document.Errorf(path, `model %q: tenants is empty; write "tenants: []" for none, or omit it for all`, model.Name)
+			return document.Errorf(
+				path,
+				`model %q: tenants is empty; write "tenants: []" for none, or omit it for all`,
+				model.Name,
+			)
 		}
 		if isListed[model.Name] {
 			return document.Errorf(path, "duplicate model %q", model.Name)

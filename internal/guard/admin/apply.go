@@ -40,7 +40,7 @@ func (s *server) applyTenants(ctx context.Context, r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	command = enforceSurvival(command)
+	command = enforceSurvival(enforceDecisionCapacity(command, s.node.GetDecisionCapacity))
 	var before, after *catalog.Catalog
 	if body.DryRun {
 		before = s.node.GetCatalog()

@@ -12,12 +12,12 @@ import (
 )
 
 const (
-	// plannedShardRPS is the rate of one shard in the sizing table of docs/performance.md.
-	plannedShardRPS = 180_000
-	// A shard is near its limit from warningShare of that rate.
-	warningShare = 0.8
+	// A shard is near its limit from warningShare of its decision capacity.
+	warningShare = 0.5
 	// It is also near its limit from warningUtilization: a new leader must decide a backlog besides the current load.
 	warningUtilization = 0.5
+
+	shardAdvice = "'floorguard shard rebalance' moves tenants, and 'floorguard shard add' adds a shard for them"
 )
 
 // TenantPlacement says where a tenant's requests are decided, and how many.
@@ -38,6 +38,9 @@ type ShardLoad struct {
 	DecisionRPS uint64 `json:"decision_rps"`
 	// Utilization is the share of time, from 0 to 1, in which the leader decides.
 	Utilization float64 `json:"utilization"`
+	// CapacityRPS is the estimate of what the shard can decide, or 0 if that is unknown. FloorRPS is the sum of its floors.
+	CapacityRPS uint64 `json:"capacity_rps"`
+	FloorRPS    uint64 `json:"floor_rps"`
 }
 
 func newShardLoad(rates map[protocol.TenantID]float64, utilization float64) ShardLoad {
@@ -80,13 +83,13 @@ func listPlacements(current *catalog.Catalog, shardReports []replicaReport) []Te
 
 // listLoadWarnings describes each shard that is near its limit, and a move that has stalled.
 func listLoadWarnings(current *catalog.Catalog, shards []ShardStatus) []string {
-	const advice = "'floorguard shard rebalance' moves tenants, and 'floorguard shard add' adds a shard for them"
 	warnings := []string{}
 	for _, shard := range shards {
-		if shard.DecisionRPS >= warningShare*plannedShardRPS || shard.Utilization >= warningUtilization {
+		isNearCapacity := shard.CapacityRPS > 0 && float64(shard.DecisionRPS) >= warningShare*float64(shard.CapacityRPS)
+		if isNearCapacity || shard.Utilization >= warningUtilization {
 			warnings = append(warnings, fmt.Sprintf(
-				"shard-%d is near its limit, with %d of a planned %d decisions/s and its leader %.0f%% busy; %s",
-				shard.ID, shard.DecisionRPS, plannedShardRPS, 100*shard.Utilization, advice))
+				"shard-%d is near its limit, with %d of an estimated %d decisions/s and its leader %.0f%% busy; %s",
+				shard.ID, shard.DecisionRPS, shard.CapacityRPS, 100*shard.Utilization, shardAdvice))
 		}
 	}
 	moving := current.Ownerships.FindMoving()

@@ -46,7 +46,7 @@ func (s *server) moveTenant(ctx context.Context, r *request) (any, error) {
 			return nil, err
 		}
 	}
-	command := control.MoveTenant(body.Tenant, target)
+	command := enforceDecisionCapacity(control.MoveTenant(body.Tenant, target), s.node.GetDecisionCapacity)
 	if _, err := s.executeStep(ctx, r, formatTenantSubject(body.Tenant), command); err != nil {
 		return nil, err
 	}

@@ -33,6 +33,7 @@ func (s *server) planTenants(ctx context.Context, r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	command = enforceDecisionCapacity(command, s.node.GetDecisionCapacity)
 	before := s.node.GetCatalog()
 	after, err := control.Preview(before, s.node.Now(), command)
 	if err != nil {

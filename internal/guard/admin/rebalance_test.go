@@ -67,8 +67,8 @@ func TestRebalanceEvensOutManyTenantsAndIsStable(t *testing.T) {
 
 func TestShardNearItsLimitGetsAWarning(t *testing.T) {
 	warnings := listLoadWarnings(new(catalog.Catalog), []ShardStatus{
-		{ID: 0, ShardLoad: ShardLoad{DecisionRPS: 140_000, Utilization: 0.4}},
-		{ID: 1, ShardLoad: ShardLoad{DecisionRPS: 150_000, Utilization: 0.2}},
+		{ID: 0, ShardLoad: ShardLoad{DecisionRPS: 140_000, CapacityRPS: 300_000, Utilization: 0.4}},
+		{ID: 1, ShardLoad: ShardLoad{DecisionRPS: 150_000, CapacityRPS: 300_000, Utilization: 0.2}},
 		{ID: 2, ShardLoad: ShardLoad{DecisionRPS: 20_000, Utilization: 0.6}},
 	})
 	require.Len(t, warnings, 2)

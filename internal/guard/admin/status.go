@@ -37,7 +37,8 @@ func (s *server) gatherStatus(ctx context.Context, r *request) *Status {
 	// A status that is not marked stale includes every change that the leader had confirmed.
 	isFresh := s.waitForCatalog(func(current *catalog.Catalog) bool { return current.Version >= newestVersion }) &&
 		s.node.IsCatalogFresh()
-	status := buildStatus(s.node.GetCatalog(), s.node.GetMemberID(), isFresh, r.isSummary(), reports)
+	status := buildStatus(s.node.GetCatalog(), s.node.GetMemberID(), isFresh, r.isSummary(), reports,
+		s.node.GetDecisionCapacity)
 	status.Warnings = append(status.Warnings, listClockWarnings(status.ReportedBy, s.node.GetWallOffset())...)
 	return status
 }
@@ -47,6 +48,7 @@ func buildStatus(
 	self protocol.MemberID,
 	isFresh, isSummary bool,
 	reports map[uint32][]replicaReport,
+	getCapacity capacityGetter,
 ) *Status {
 	status := &Status{
 		Time:       current.Time.UTC(),
@@ -98,6 +100,7 @@ func buildStatus(
 	status.Restore = newRestoreStatus(current.Restore)
 	status.ClusterProblems = append(listProblems(status), listDiskProblems(current, reports[protocol.ControlGroup])...)
 	status.ClusterProblems = appendStoreProblem(status.ClusterProblems, current, reports[protocol.ControlGroup])
+	status.ClusterProblems = append(status.ClusterProblems, addDecisionCapacity(status.Shards, current, getCapacity)...)
 	status.ZoneReport = buildZoneReport(current, reports, false)
 	zoneProblems, zoneWarnings := listZoneMessages(status.ZoneReport)
 	status.ClusterProblems = append(status.ClusterProblems, zoneProblems...)

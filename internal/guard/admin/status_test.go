@@ -47,7 +47,7 @@ func buildTestStatus(current *catalog.Catalog, edit func(*replicaReport)) *Statu
 		reports[report.Group] = []replicaReport{report}
 	}
 	edit(&reports[1][0])
-	return buildStatus(current, 1, true, false, reports)
+	return buildStatus(current, 1, true, false, reports, func(*catalog.Shard) uint64 { return 0 })
 }
 
 func TestIncompleteReplicaIsAProblem(t *testing.T) {

@@ -92,6 +92,8 @@ type Server[C Conn] struct {
 	WorkRate atomic.Uint64
 	// StealPercent is its protocol.Pong.StealPercent.
 	StealPercent atomic.Uint32
+	// DecisionCapacity is its protocol.Pong.DecisionCapacity.
+	DecisionCapacity atomic.Uint64
 	// CacheSecret, unless nil, goes to guards and workers.
 	CacheSecret atomic.Pointer[protocol.DatedCacheSecret]
 
@@ -269,14 +271,15 @@ func (s *Server[C]) HandleFrame(from *Connection[C], frame protocol.Frame, paylo
 func (s *Server[C]) newPong(sent time.Duration) *protocol.Pong {
 	clusterTime, wall := s.process.ReadClocks()
 	return &protocol.Pong{
-		Member:       s.Self,
-		Sent:         sent,
-		Time:         clusterTime,
-		Wall:         wall,
-		CatalogTime:  s.Catalog.Get().Time,
-		WorkRate:     s.WorkRate.Load(),
-		StealPercent: uint8(s.StealPercent.Load()),
-		Leaders:      *s.leaders.Load(),
+		Member:           s.Self,
+		Sent:             sent,
+		Time:             clusterTime,
+		Wall:             wall,
+		CatalogTime:      s.Catalog.Get().Time,
+		WorkRate:         s.WorkRate.Load(),
+		StealPercent:     uint8(s.StealPercent.Load()),
+		DecisionCapacity: s.DecisionCapacity.Load(),
+		Leaders:          *s.leaders.Load(),
 	}
 }
 

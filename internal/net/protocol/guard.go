@@ -101,6 +101,8 @@ type Pong struct {
 	WorkRate uint64
 	// StealPercent is the share of its machine's CPU time that a hypervisor has lately withheld.
 	StealPercent uint8
+	// DecisionCapacity is the requests a second that the guard could decide for a shard, or 0 if that is unknown.
+	DecisionCapacity uint64
 	// Leaders has one element for each group of which this guard knows a term.
 	Leaders []Leader
 	// SilentPeers are the guards that do not answer this one's pings. It is empty unless a guard sent the Ping.
@@ -120,6 +122,7 @@ func (p *Pong) Code(c *codec.Coder) {
 	codec.Int(c, &p.CatalogTime)
 	codec.Uint(c, &p.WorkRate)
 	codec.Uint(c, &p.StealPercent)
+	codec.Uint(c, &p.DecisionCapacity)
 	codec.Slice(c, &p.Leaders)
 	codec.SliceFunc(c, &p.SilentPeers, codec.Uint)
 	codec.Slice(c, &p.Routes)

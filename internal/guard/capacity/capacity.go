@@ -1,0 +1,78 @@
+// Package capacity estimates how many requests a second this process could decide as a shard's leader.
+//
+// Floors are applied before there is any load to observe, so it times the leader's own code on a synthetic one.
+// journal/decision-capacity.md has the measurements.
+package capacity
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// SampleInterval is the time between two calls of Estimator.AddLostShare.
+	SampleInterval = time.Second
+	// The estimate uses the best of the last lostShareCount samples, so that no short starvation lowers it.
+	lostShareCount = 30
+
+	// A running leader takes decideMultiple times the synthetic time to decide, since it has larger tables and a
+	// colder cache. Its process takes totalMultiple times that of all stages, since it also does I/O.
+	decideMultiple, totalMultiple = 2, 2
+
+	warmUpStepCount, timedStepCount = 10, 15
+)
+
+// calibrationShape takes about 25 ms of processor time.
+var calibrationShape = shape{gatewayCount: 8, attemptCount: 16, workerCount: 64, maxServiceSteps: 6}
+
+// Costs are the processor times of one request with its outcome.
+type Costs struct {
+	// Decide is that of the stage which one goroutine runs, and Total that of all stages.
+	Decide, Total time.Duration
+}
+
+// MeasureCosts returns the costs in the fastest step of a short workload. An interruption so does not count.
+func MeasureCosts() Costs {
+	w := newWorkload(calibrationShape, nil)
+	for range warmUpStepCount {
+		w.runStep()
+	}
+	var decideTimes, totalTimes []time.Duration
+	for range timedStepCount {
+		times := w.runStep()
+		decideTimes = append(decideTimes, times.decide)
+		totalTimes = append(totalTimes, times.prepare+times.decide+times.encode+times.apply)
+	}
+	requestCount := time.Duration(w.attemptCount * w.gatewayCount)
+	return Costs{Decide: slices.Min(decideTimes) / requestCount, Total: slices.Min(totalTimes) / requestCount}
+}
+
+// Estimator combines the recent measurements. The zero value is ready.
+type Estimator struct {
+	best       Costs
+	lostShares []float64
+}
+
+// AddCosts takes a result of MeasureCosts. The lowest one counts, since the machine may have been busy.
+func (e *Estimator) AddCosts(costs Costs) {
+	if e.best.Total == 0 || costs.Total < e.best.Total {
+		e.best = costs
+	}
+}
+
+// AddLostShare takes the share of time in which the process could not run.
+func (e *Estimator) AddLostShare(share float64) {
+	e.lostShares = append(e.lostShares[max(len(e.lostShares)+1-lostShareCount, 0):], share)
+}
+
+// GetRate returns the requests a second on coreCount cores, or 0 without a measurement.
+func (e *Estimator) GetRate(coreCount int) uint64 {
+	if e.best.Total == 0 {
+		return 0
+	}
+	rate := 1 / max(decideMultiple*e.best.Decide.Seconds(), totalMultiple*e.best.Total.Seconds()/float64(coreCount))
+	if len(e.lostShares) == lostShareCount {
+		rate *= 1 - slices.Min(e.lostShares)
+	}
+	return max(uint64(rate), 1)
+}

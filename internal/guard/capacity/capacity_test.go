@@ -1,0 +1,40 @@
+package capacity
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+// A workload whose requests were refused, or never ended, would overstate the capacity.
+func TestCalibrationAdmitsAndCompletesItsRequests(t *testing.T) {
+	w := newWorkload(calibrationShape, nil)
+	for range warmUpStepCount + timedStepCount {
+		w.runStep()
+	}
+	requestCount := requireAllAdmitted(t, w)
+	require.Greater(t, w.counts.SumRequests().Admitted[protocol.Assured], uint64(requestCount/10))
+	require.LessOrEqual(t, w.committed.GetOpenTicketCount(), w.maxServiceSteps*w.attemptCount*w.gatewayCount)
+}
+
+func TestRateFollowsTheCoresAndOnlyALastingStarvation(t *testing.T) {
+	var estimator Estimator
+	require.Zero(t, estimator.GetRate(4))
+	estimator.AddCosts(Costs{Decide: time.Microsecond, Total: 2 * time.Microsecond})
+	estimator.AddCosts(Costs{Decide: 5 * time.Microsecond, Total: 9 * time.Microsecond})
+	require.InDelta(t, 1e6/decideMultiple, estimator.GetRate(16), 1)
+	require.InDelta(t, 1e6/(2*totalMultiple), estimator.GetRate(1), 1)
+
+	fullRate := estimator.GetRate(16)
+	for range lostShareCount - 1 {
+		estimator.AddLostShare(0.9)
+		require.Equal(t, fullRate, estimator.GetRate(16))
+	}
+	estimator.AddLostShare(0.8)
+	require.InDelta(t, fullRate/5, estimator.GetRate(16), 1)
+	estimator.AddLostShare(0)
+	require.Equal(t, fullRate, estimator.GetRate(16))
+}
