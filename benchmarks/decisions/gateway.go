@@ -194,7 +194,7 @@ func (g *gateway) countOutcome(r *request) {
 		g.result.Violations["a ticket completed without a worker's result"]++
 	}
 	g.result.Completed[r.tenantIndex].Add(outcome)
-	if r.Status.Class == protocol.Assured && r.arrival >= g.measureTime {
+	if r.Status.Conforming && r.arrival >= g.measureTime {
 		added := g.cluster.clock.Now(g.now).Sub(r.arrival) - g.workload.getServiceTime(r.body[:])
 		g.result.AddedLatency.Add(added)
 		g.result.getWindowLatency(r.arrival.Window()).Add(added)

@@ -170,7 +170,7 @@ func (r *result) findViolations() map[string]uint64 {
 func (r *result) printReport() error {
 	decisionCount := float64(r.DecisionLatency.GetCount())
 	fmt.Printf(
-		"decision latency:   %v\nadded to assured:   %v\nsend lag:           %v\n",
+		"decision latency:   %v\nadded, conforming:  %v\nsend lag:           %v\n",
 		&r.DecisionLatency,
 		&r.AddedLatency,
 		&r.SendLag,

@@ -82,6 +82,7 @@ func (l *shardLeadership) decideStep(next *shardhost.Step, current *catalog.Cata
 	l.host.inbox.TakeStopReplies(next)
 	scheduler := l.Decide(next, start, now, current)
 	end := node.time.getMonotonic()
+	l.LastStepTime = end - start
 	l.decideTime.Add(int64(end - start))
 	l.utilization.addWork(start, end)
 	if scheduler != nil {

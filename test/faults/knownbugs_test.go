@@ -4,10 +4,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
-
 	"github.com/floorguard/floorguard/internal/testing/knownbug"
-	"github.com/floorguard/floorguard/internal/tools/checker"
 )
 
 // idleCores is the condition of a run whose late requests must have no other cause than its scenario.
@@ -30,22 +27,6 @@ func TestSimultaneousBurstsMeetTheirDeadlines(t *testing.T) {
 
 func TestRepeatedLeaderPausesDelayNoRequest(t *testing.T) {
 	knownbug.ExpectIntermittentFailure(t, idleCores, assertNoPromiseFails(getBugScenarioPath("leader-pauses")))
-}
-
-func TestOverloadedShardKeepsItsFloors(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, idleCores, assertNoPromiseFails(getBugScenarioPath("starved-shard")))
-}
-
-func TestFloodAboveAFloorMissesNoFloorOnASlowShard(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "on 8 idle cores", func(t *testing.T) {
-		run := runBench(t, filepath.Join("..", "..", getBugScenarioPath("contract-flood")))
-		verdicts := map[string]checker.Verdict{}
-		for _, promise := range run.Promises {
-			verdicts[promise.ID] = promise.Verdict
-		}
-		// The pauses of the guards alone break P7, but not P1.
-		assert.Equal(t, checker.VerdictPass, verdicts["P1"], "P1; answers: %v", run.Answers)
-	})
 }
 
 func TestStarvedGatewayKeepsItsFloors(t *testing.T) {

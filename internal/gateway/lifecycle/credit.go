@@ -12,8 +12,8 @@ import (
 const (
 	// lookupsPerCredit lookups, which need no record, learner call or scheduling, cost as much as one attempt.
 	lookupsPerCredit = 4
-	// minLookupLimit lookups may be unacknowledged under any credit.
-	minLookupLimit = 4
+	// Lookups alone have one for each reservedLookupDivisor of the credit, and at least minLookupLimit.
+	reservedLookupDivisor, minLookupLimit = 4, 4
 	// In one of bestEffortTurnInterval batches, best-effort attempts precede those that gates hold, which may be an
 	// endless flood of duplicates.
 	bestEffortTurnInterval = 4
@@ -73,7 +73,7 @@ func (c *sendCredit) getLookupRoom(attemptCount int) int {
 // getLookupLimit returns the credit that the attempts leave, plus a part for lookups alone: a keyed request is shed
 // only after its lookup, so lookups must not wait for the credit whose lack sheds them.
 func (c *sendCredit) getLookupLimit(attemptCount int) int {
-	return max(c.granted, minLookupLimit) + lookupsPerCredit*max(c.getAttemptRoom()-attemptCount, 0)
+	return max(c.granted/reservedLookupDivisor, minLookupLimit) + lookupsPerCredit*max(c.getAttemptRoom()-attemptCount, 0)
 }
 
 // getDelay returns ShardRequest.QueueDelay.

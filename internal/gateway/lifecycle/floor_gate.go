@@ -24,7 +24,7 @@ const (
 	maxExcessCount = 3
 	// A gate aims to fill the floor while timeoutReserveShare of DecisionTimeout is left to its oldest request, and
 	// sends fillHeadroom times what that needs.
-	timeoutReserveShare, fillHeadroom = 0.3, 1.25
+	timeoutReserveShare, fillHeadroom = 0.15, 1.1
 	// gateRetentionWindows exceeds the age of any request that can be decided.
 	gateRetentionWindows = 8
 )
@@ -59,6 +59,8 @@ type floorGate struct {
 	sampledAt                  time.Duration
 
 	held []*Request
+	// wasFlooding says that the previous window ended with held requests above the floor, and isFlooding that this did.
+	wasFlooding, isFlooding bool
 	// isListed says that a session's holdingGates has the gate.
 	isListed bool
 	// isFull says that an answer had Update.FloorFull.
@@ -97,12 +99,19 @@ func (gates floorGates) getGate(attempt *protocol.Attempt, contract *catalog.Con
 		return gate
 	}
 	burst, floor := getGateBurst(contract), int(contract.FloorRPS)
-	gate = &floorGate{key: key, burst: burst, margin: burst, floor: floor, hasConcurrencyLimit: contract.MaxConcurrency != 0}
+	gate = &floorGate{
+		key:                 key,
+		burst:               burst,
+		margin:              burst,
+		floor:               floor,
+		hasConcurrencyLimit: contract.MaxConcurrency != 0,
+	}
 	if previous := gates[gateKey{key.poolKey, key.window - 1}]; previous != nil {
 		assuredCount := previous.progress.assuredCount
 		if usedCount := previous.progress.usedCount; usedCount > 0 {
 			gate.burst = min(burst, minGateBurst+burstShareMultiple*burst*assuredCount/usedCount)
 		}
+		gate.wasFlooding = previous.isFlooding
 		// A contract that flooded gets only the burst that it is likely to send here.
 		likelyBurst := min(previous.conformingCount, gate.burst/burstShareMultiple)
 		gate.rate, gate.margin = assuredCount, min(max(previous.margin, likelyBurst), gate.burst)
@@ -173,11 +182,16 @@ func (g *floorGate) takeHeld(isNewest bool) (request *Request) {
 	return request
 }
 
-// release counts a held request as undecided, and returns it. That is the oldest, unless more are held than the
-// remaining floor can take. Some are then above it in any order, and those that have waited longest would be late.
-func (g *floorGate) release() *Request {
+// isOversubscribed reports whether the contract probably offers more than the remaining floor can take.
+func (g *floorGate) isOversubscribed() bool {
 	share := g.getRemainingShare()
-	request := g.takeHeld(share > 0 && float64(len(g.held)) > share)
+	return g.wasFlooding || share > 0 && float64(len(g.held)) > share
+}
+
+// release counts a held request as undecided, and returns it. That is the oldest, unless the gate is oversubscribed.
+// Some are then above the floor in any order, and those that have waited longest would be late.
+func (g *floorGate) release() *Request {
+	request := g.takeHeld(g.isOversubscribed())
 	request.isHeld = false
 	g.undecidedCount++
 	return request
@@ -212,7 +226,7 @@ func (g *floorGate) recordDecision(update *protocol.Update, clock gateClock) {
 	case clock.isLeaderOverloaded():
 		g.margin = max(g.margin-1, min(g.margin, g.burst))
 	case isAssured && update.Conforming || update.Outcome.Cause == protocol.CodeCapacityShortfall:
-		if g.margin < g.burst || len(g.held) > 0 {
+		if (g.margin < g.burst || len(g.held) > 0) && !g.isOversubscribed() {
 			g.margin++
 		}
 	case isAssured && update.FloorRemaining == 0:
@@ -262,6 +276,7 @@ func (m *Machine) openGates(s *session) {
 		isFull := gate.isFull &&
 			(m.isFloorFull(gate.key.poolKey, gate.key.window) || m.isFloorFull(gate.key.poolKey, gate.key.window+1))
 		for gate.dropEnded() && (isFull || gate.held[0].ReceivedAt < gate.concurrencyFullAt) {
+			gate.isFlooding = isFull && gate.floor > 0
 			request := gate.takeHeld(false)
 			request.leaveGate()
 			if m.classifyBestEffort(request) {

@@ -79,7 +79,14 @@ func (l *floorLeader) decideAttempt(attempt *protocol.Attempt) protocol.Update {
 		l.assuredCounts[window]++
 		update.Class, update.FloorRemaining = protocol.Assured, int64(l.floor-l.assuredCounts[window])
 		interval := time.Second / time.Duration(l.floor)
-		if fullAt := max(l.bucketFullAt, attempt.Arrival).Add(interval); fullAt.Sub(attempt.Arrival) <= interval*time.Duration(l.burst) {
+		if fullAt := max(
+			l.bucketFullAt,
+			attempt.Arrival,
+		).Add(interval); fullAt.Sub(
+			attempt.Arrival,
+		) <= interval*time.Duration(
+			l.burst,
+		) {
 			l.bucketFullAt, update.Conforming = fullAt, true
 			l.maxConformingDelay = max(l.maxConformingDelay, l.time-request.ReceivedAt)
 		}

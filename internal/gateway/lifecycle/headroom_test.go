@@ -123,7 +123,11 @@ func TestHeadIsShedOnlyIfItCannotBeInFloor(t *testing.T) {
 	require.True(t, isShed(assuredTenant, Head{BodyBytes: 1001}))
 
 	window := h.clock.Now(h.time).Window()
-	h.shedHints[poolKey{assuredTenant, 1}] = shedHint{floorFull: true, window: window, plansVersion: h.catalog.PlansVersion}
+	h.shedHints[poolKey{assuredTenant, 1}] = shedHint{
+		floorFull:    true,
+		window:       window,
+		plansVersion: h.catalog.PlansVersion,
+	}
 	require.True(t, isShed(assuredTenant, Head{}))
 	require.False(t, isShed(assuredTenant, Head{Age: 500 * time.Millisecond}), "it arrived in the previous window")
 

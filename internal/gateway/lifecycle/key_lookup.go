@@ -66,7 +66,8 @@ func (m *Machine) getLookupQuotaLimit(s *session, request *Request) int {
 	}
 	roundTrip := min(s.roundTrip, s.lastRoundTrip) // The smoothed one stays high after a pause.
 	roundTripCount := timeout / 2 / max(roundTrip+s.flushInterval, time.Microsecond)
-	return min(s.credit.getLookupLimit(len(s.pending.bestEffort))*max(int(roundTripCount), 1), maxQuota)
+	limit := s.credit.getLookupLimit(len(s.pending.bestEffort)) * max(int(roundTripCount), 1)
+	return min(max(limit, 2*s.credit.granted), maxQuota) // The credit can double, if the round trip is no queue.
 }
 
 func (r *Request) newKeyQuery() protocol.Query {

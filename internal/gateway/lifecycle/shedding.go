@@ -188,8 +188,11 @@ func (m *Machine) shedStaleAttempts(s *session) {
 // that answers is shed, because guard_unavailable would report an outage. With a key it may be a retry, and is not.
 func (m *Machine) getExpiryReason(request *Request) EndReason {
 	s := request.session
-	isUnsent := request.quota == &s.attemptQuota && !request.Attempt.Resent
-	if isUnsent && request.Attempt.GeneratedID && m.uptime-s.repliedAt < m.config.DecisionTimeout/2 {
+	attempt := &request.Attempt
+	isAboveFloor := request.Contract != nil && request.quota == nil &&
+		m.isFloorFull(poolKey{attempt.Tenant, attempt.Model}, attempt.Arrival.Window()) // A gate has held it.
+	isBestEffort := request.quota == &s.attemptQuota && attempt.GeneratedID
+	if (isAboveFloor || isBestEffort) && !attempt.Resent && m.uptime-s.repliedAt < m.config.DecisionTimeout/2 {
 		return EndShed
 	}
 	return EndUnavailable

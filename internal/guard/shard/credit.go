@@ -29,6 +29,8 @@ const (
 	pathDelayMultiple = 3
 	// That estimate rises only after pathSampleTime with the least credit, and at most to maxPathDelay.
 	pathSampleTime, maxPathDelay = 300 * time.Millisecond, 150 * time.Millisecond
+	// Nor does it rise while the leader's steps take over maxIdleBusyShare of its time, averaged over busyShareTime.
+	maxIdleBusyShare, busyShareTime = 0.75, 100 * time.Millisecond
 	// If the credit makes every round trip standingQueueMultiple times as long, the estimate may itself have been a
 	// queue, and loses one pathDecayDivisor-th.
 	standingQueueMultiple, pathDecayDivisor = 2, 5
@@ -78,22 +80,27 @@ type creditController struct {
 	unloadedAt time.Duration
 }
 
-// creditBounds has the least limit, and the limit that is kept without demand.
-type creditBounds struct{ minimum, idle int }
+// creditGoal is what a controller aims at.
+type creditGoal struct {
+	target time.Duration
+	// minimum is the least limit, and idle the limit that is kept without demand.
+	minimum, idle int
+	// isLeaderBusy says that requests queue at the leader even without credit.
+	isLeaderBusy bool
+}
 
 // addSamples changes the limit at most once in a round trip. demand is the count of requests that are unacknowledged
 // or wait for credit.
-func (c *creditController) addSamples(now time.Duration, added delaySamples, target time.Duration, demand int,
-	bounds creditBounds) {
+func (c *creditController) addSamples(now time.Duration, added delaySamples, demand int, goal creditGoal) {
 	c.samples.add(added.getMean(), added.shortest, 1)
 	delay := c.samples.getMean()
 	if now-c.updatedAt < delay {
 		return
 	}
 	usedCount := min(c.limit, float64(demand))
-	c.updatePathDelay(now, usedCount <= float64(bounds.minimum), float64(demand) > c.limit)
+	c.updatePathDelay(now, usedCount <= float64(goal.minimum) && !goal.isLeaderBusy, float64(demand) > c.limit)
 	// The square root halves the gain, because a change shows in the samples only after two round trips.
-	factor := math.Sqrt(float64(target) / float64(delay))
+	factor := math.Sqrt(float64(goal.target) / float64(delay))
 	if ratio := pathDelayMultiple * float64(c.pathDelay) / float64(delay); ratio > 1 {
 		factor = max(factor, ratio)
 	} else {
@@ -102,9 +109,9 @@ func (c *creditController) addSamples(now time.Duration, added delaySamples, tar
 	if factor < 1 {
 		c.limit = usedCount * factor
 	} else {
-		c.limit = min(c.limit*min(factor, maxCreditGrowth), float64(max(2*demand, bounds.idle)))
+		c.limit = min(c.limit*min(factor, maxCreditGrowth), float64(max(2*demand, goal.idle)))
 	}
-	c.limit = max(c.limit, float64(bounds.minimum))
+	c.limit = max(c.limit, float64(goal.minimum))
 	c.samples, c.updatedAt = delaySamples{}, now
 }
 
@@ -153,6 +160,7 @@ type creditIssuer struct {
 	controller   creditController
 	target       time.Duration
 	plansVersion uint64
+	busyShare    float64
 	nextDivision time.Duration
 	sorted       []*sessionCredit
 }
@@ -168,6 +176,11 @@ func (i *creditIssuer) setCatalog(current *catalog.Catalog) {
 	}
 }
 
+// addStep takes the time between the starts of two steps, and how long the first took.
+func (i *creditIssuer) addStep(elapsed, workTime time.Duration) {
+	i.busyShare = (i.busyShare*float64(busyShareTime) + float64(workTime)) / float64(busyShareTime+elapsed)
+}
+
 // updateCredits runs the controllers on the batches since the last division, and divides the total again.
 func (i *creditIssuer) updateCredits(now time.Duration, sessions []*session) {
 	count := len(sessions)
@@ -176,22 +189,23 @@ func (i *creditIssuer) updateCredits(now time.Duration, sessions []*session) {
 	}
 	i.nextDivision = now + max(minCreditInterval, time.Duration(count)*creditIntervalPerSession)
 	i.sorted = i.sorted[:0]
+	isBusy := i.busyShare > maxIdleBusyShare
+	goal := creditGoal{i.target, max(minTotalCredit, count), max(minIdleTotalCredit, idleCredit*count), isBusy}
+	sessionGoal := creditGoal{sessionTargetMultiple * i.target, idleCredit, idleSessionLimit, isBusy}
 	demand := 0
 	for _, current := range sessions {
 		credit := &current.credit
 		if credit.delay.weight > 0 {
-			credit.controller.addSamples(now, credit.delay, sessionTargetMultiple*i.target, credit.demand,
-				creditBounds{minimum: idleCredit, idle: idleSessionLimit})
+			credit.controller.addSamples(now, credit.delay, credit.demand, sessionGoal)
 		}
 		demand += credit.getUsableDemand()
 		i.sorted = append(i.sorted, credit)
 	}
-	bounds := creditBounds{minimum: max(minTotalCredit, count), idle: max(minIdleTotalCredit, idleCredit*count)}
 	if i.controller.limit == 0 {
-		i.controller.limit = float64(bounds.idle)
+		i.controller.limit = float64(goal.idle)
 	}
 	if delay := i.takeMedianDelay(); delay.weight > 0 {
-		i.controller.addSamples(now, delay, i.target, demand, bounds)
+		i.controller.addSamples(now, delay, demand, goal)
 	}
 	i.divideTotal(demand)
 }

@@ -145,6 +145,7 @@ func (l *Leader) GetMedianRoundTrip() time.Duration {
 type Input struct {
 	Now           protocol.Time // cluster time, or 0 if it is unknown
 	SinceLastStep time.Duration
+	LastStepTime  time.Duration    // how long the last step took
 	Catalog       *catalog.Catalog // of the local replica
 	StopReplies   []*protocol.StopReply
 	Batch         *Batch // prepared, and with its answers
@@ -159,6 +160,7 @@ func (l *Leader) Step(input Input) *Draft {
 	if fault != nil {
 		l.restartAfterFault(fault, input.Batch)
 	}
+	l.sessions.issuer.addStep(input.SinceLastStep, input.LastStepTime)
 	l.sessions.flushReplies(l.step.elapsed)
 	return l.log.endDraft()
 }

@@ -33,6 +33,8 @@ type Leadership struct {
 	MedianRoundTrip atomic.Int64
 	// Confirmed is signalled when a step has committed, which may end IsPipelineFull.
 	Confirmed chan struct{}
+	// LastStepTime is how long the last Decide took. Its caller sets it.
+	LastStepTime time.Duration
 
 	id                    protocol.ShardID
 	router                *routing.Router
@@ -91,6 +93,7 @@ func (l *Leadership) Decide(
 	l.leader.ShedBestEffort = l.IsDiskLow.Load()
 	next.draft = l.leader.Step(shard.Input{
 		Now:           now,
+		LastStepTime:  l.LastStepTime,
 		SinceLastStep: monotonic - l.lastStep,
 		Catalog:       current,
 		StopReplies:   next.stopReplies,

@@ -127,7 +127,7 @@ func (l *shardLeadership) startStep() {
 	batch.Now = l.readClusterTime()
 	batch.Prepare(l.Catalog.Get())
 	l.archive.lookUp(batch)
-	l.spendOnStep(batch)
+	l.LastStepTime = l.spendOnStep(batch)
 	if len(batch.Features) == 0 {
 		l.finishStep()
 		return

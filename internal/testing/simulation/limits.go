@@ -94,7 +94,9 @@ func (a *audit) checkLimits(logged *record.Decision) {
 	}
 	limits, window := a.scenario.Limits[sent.Tenant-1], sent.Arrival.Window()
 	load := a.sumLoad(sent.Tenant, window, a.header.Time.Window())
-	if contract := a.findLastCatalog(a.version).Plans.FindPlan(window).FindContract(sent.Tenant, sent.Model); contract != nil {
+	if contract := a.findLastCatalog(a.version).
+		Plans.FindPlan(window).
+		FindContract(sent.Tenant, sent.Model); contract != nil {
 		load.requests += uint64(contract.FloorRPS)
 	}
 	isReached := limits.RequestsPerSecond != 0 && load.requests >= uint64(limits.RequestsPerSecond) ||

@@ -67,6 +67,7 @@ func TestSlowDiskOrNetworkShedsNothing(t *testing.T) {
 			scenario.NetworkDelay += delays[1] * time.Millisecond
 			scenario.InboxLimits.StepItems = 2048
 			scenario.BestEffortRPS, scenario.Overload.RPS = 500, 0
+			scenario.Overload.End, scenario.Duration = 8*time.Second, 11*time.Second // The credit has until then to adapt.
 			result := simulation.Run(scenario)
 			require.Nil(t, result.Violation)
 			assert.Positive(t, result.Periods.After.BestEffort)

@@ -84,9 +84,12 @@ func (m *machine) spendOnFrame(payload []byte) {
 	m.spend(m.Costs.Frame + m.Costs.Kilobyte*time.Duration(len(payload))/1024)
 }
 
-func (m *machine) spendOnStep(batch *shard.Batch) {
+// spendOnStep returns the cost.
+func (m *machine) spendOnStep(batch *shard.Batch) (cost time.Duration) {
 	for _, request := range batch.Requests {
-		m.spend(m.Costs.Attempt*time.Duration(len(request.Attempts)) + m.Costs.Report*time.Duration(len(request.Reports)) +
-			m.Costs.Query*time.Duration(len(request.Queries)))
+		cost += m.Costs.Attempt*time.Duration(len(request.Attempts)) + m.Costs.Report*time.Duration(len(request.Reports)) +
+			m.Costs.Query*time.Duration(len(request.Queries))
 	}
+	m.spend(cost)
+	return cost
 }

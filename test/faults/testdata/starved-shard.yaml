@@ -6,3 +6,4 @@ tenants:
   - {name: assured, count: 3, floor_rps: 9000, rate_rps: 9000}
 phases:
   - {name: starved, duration: 8s, faults: [{at: 1s, action: starve, value: 0.95, target: guards, duration: 6s}]}
+  - {name: recovered, duration: 3s}
