@@ -7,7 +7,6 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"runtime"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,9 +17,6 @@ import (
 	"github.com/floorguard/floorguard/internal/worker/executionlog"
 	"github.com/floorguard/floorguard/internal/worker/simulator"
 )
-
-// heapBallastBytes of untouched memory keep a worker with a small heap from collecting garbage for every large prompt.
-const heapBallastBytes = 16 << 20
 
 // Run serves until ctx ends, then withdraws the workers' capacity and finishes their tickets.
 // If the cluster starts a new epoch, it returns a *Handover for the Config of the next call.
@@ -38,7 +34,6 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 
-	defer runtime.KeepAlive(make([]byte, heapBallastBytes))
 	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
 	group, serving := errgroup.WithContext(serving)

@@ -41,9 +41,8 @@ type Loop struct {
 	poller *poller
 	start  time.Time
 	// waiting and pacer are owned by Run.
-	waiting   readyQueues
-	pacer     pacer
-	streamGap streamGapController
+	waiting readyQueues
+	pacer   pacer
 	// roundRequested is set from RequestRound until the next call of finishRound.
 	roundRequested atomic.Bool
 	// skipsSleep is set from SkipSleep to the end of its round.
@@ -114,7 +113,6 @@ func (l *Loop) Run(ctx context.Context, finishRound func() time.Duration) {
 		l.roundRequested.Store(false)
 		l.skipsSleep = false
 		delay := finishRound()
-		l.streamGap.recordRound(roundStart.Sub(l.start), time.Since(l.start))
 		if ctx.Err() != nil {
 			return
 		}

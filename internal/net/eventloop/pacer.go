@@ -31,6 +31,7 @@ type pacer struct {
 	measureUtilization func() float64
 	utilization        float64
 	isPaced            bool
+	streamGap          streamGapController
 	// sharedInterval is interval, for other goroutines.
 	sharedInterval atomic.Int64
 	// lateness is the moving average by which the sleeps end late.
@@ -56,6 +57,7 @@ func (p *pacer) countRound(roundStart time.Time, roundTime time.Duration, eventC
 				utilization = max(utilization, p.measureUtilization())
 			}
 			p.adaptInterval(min(utilization, 1))
+			p.streamGap.adaptGap(roundStart, utilization)
 		}
 		average := eventRate * float64(p.interval)
 		p.isPaced = average >= pacingStartEvents || p.isPaced && average >= pacingStopEvents

@@ -10,12 +10,13 @@ import (
 func TestStreamGapSettlesAtTheLowestStepThatLeavesTheLoopIdleTime(t *testing.T) {
 	const writeTime, tokenInterval, roundInterval = 10 * time.Microsecond, 20 * time.Millisecond, 2 * time.Millisecond
 	var loop Loop
+	loop.pacer.measureUtilization = func() float64 { return 0 }
 	var now time.Duration
 	runStreams := func(streamCount int, duration time.Duration) (changeCount int) {
 		for end := now + duration; now < end; now += roundInterval {
 			gap := loop.GetStreamGap()
 			busyTime := time.Duration(streamCount) * writeTime * roundInterval / max(gap, tokenInterval)
-			loop.streamGap.recordRound(now, now+min(busyTime, roundInterval))
+			loop.pacer.countRound(time.Unix(1, 0).Add(now), min(busyTime, roundInterval), 1)
 			if loop.GetStreamGap() != gap {
 				changeCount++
 			}
