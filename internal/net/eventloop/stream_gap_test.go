@@ -39,3 +39,32 @@ func TestStreamGapSettlesAtTheLowestStepThatLeavesTheLoopIdleTime(t *testing.T) 
 		require.Zero(t, runStreams(test.streamCount, time.Minute), "changes with %d streams", test.streamCount)
 	}
 }
+
+func TestPostponedInputWaitsForTheGapUnlessItsPeerHangsUp(t *testing.T) {
+	loop := &Loop{start: time.Now()}
+	socket := &Socket{loop: loop, readBudget: 1}
+	loop.setSocket(0, socket)
+	isReady := func(now time.Duration, events ...event) bool {
+		loop.queueEvents(now, events, 0)
+		ready, _ := loop.waiting.take(nil)
+		socket.mayHaveInput.Store(socket.mayHaveInput.Load() && len(ready) == 0)
+		return len(ready) == 1
+	}
+	input := event{readable: true}
+	socket.PostponeInput()
+	require.True(t, isReady(0, input), "without a gap")
+
+	loop.pacer.streamGap.gap.Store(int64(MaxStreamGap))
+	socket.PostponeInput()
+	require.False(t, isReady(1, input))
+	require.False(t, isReady(MaxStreamGap-1, input))
+	require.LessOrEqual(t, loop.getPostponedDelay(time.Hour), MaxStreamGap)
+	require.True(t, isReady(MaxStreamGap))
+
+	socket.PostponeInput()
+	require.False(t, isReady(2*MaxStreamGap), "without input")
+	require.True(t, isReady(2*MaxStreamGap, input), "after a gap without input")
+
+	socket.PostponeInput()
+	require.True(t, isReady(2*MaxStreamGap, event{readable: true, hangup: true}))
+}

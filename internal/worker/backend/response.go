@@ -22,12 +22,13 @@ const streamTrailerTimeout = 20 * time.Millisecond
 
 // relay passes the server's response to one call on to its job. It implements httpclient.Handler.
 type relay struct {
-	backend *Backend
-	call    *call
-	request *rewrittenRequest
-	head    httpclient.Head
-	counter tokenCounter
-	scanner eventScanner
+	backend  *Backend
+	call     *call
+	request  *rewrittenRequest
+	head     httpclient.Head
+	counter  tokenCounter
+	scanner  eventScanner
+	emission emission
 	// body is a unary response, or the start of an error response. While a long response of unknown length
 	// arrives, it is only the part after blocks.
 	body   []byte
@@ -272,27 +273,43 @@ func (r *relay) handleEvent(data []byte) error {
 	return nil
 }
 
+// emission is the event that a relay passes to its job. apply is relay.applyEmission, so that no event allocates.
+type emission struct {
+	event      []byte
+	hasContent bool
+	apply      func(protocol.Time, *core.Host)
+}
+
 func (r *relay) emitEvent(event []byte, hasContent bool) {
-	c, isLong := r.call, false
-	r.backend.driver.Update(func(now protocol.Time, host *core.Host) {
-		if hasContent {
-			r.backend.recordOutput(now)
-			r.firstToken = cmp.Or(r.firstToken, max(now.Sub(c.start), time.Microsecond))
-			c.contentEventCount++
-			c.lastContent, isLong = now, c.contentEventCount == core.LongStreamTokens
-			if c.contentEventCount == 1 {
-				host.HandleFirstToken(now, c.job)
-			}
-			if c.closesAtFirstToken && c.closedAt == 0 {
-				r.backend.stopCall(now, c)
-			}
-			c.firstToken = r.firstToken
-			host.Emit(now, c.job, event, r.counter.getTokens())
-		} else {
-			host.EmitMetadata(now, c.job, event)
-		}
-	})
-	if isLong {
-		r.beginLongStream()
+	if r.emission.apply == nil {
+		r.emission.apply = r.applyEmission
 	}
+	if hasContent && r.firstToken == 0 {
+		defer r.releasePrompt()
+	}
+	r.emission.event, r.emission.hasContent = event, hasContent
+	r.backend.driver.Update(r.emission.apply)
+	r.emission.event = nil
+}
+
+func (r *relay) applyEmission(now protocol.Time, host *core.Host) {
+	c := r.call
+	if !r.emission.hasContent {
+		host.EmitMetadata(now, c.job, r.emission.event)
+		return
+	}
+	r.backend.recordOutput(now)
+	r.firstToken = cmp.Or(r.firstToken, max(now.Sub(c.start), time.Microsecond))
+	c.contentEventCount++
+	c.lastContent = now
+	if c.contentEventCount == 1 {
+		host.HandleFirstToken(now, c.job)
+	} else if c.contentEventCount == core.LongStreamTokens {
+		c.exchange.AllowDelay()
+	}
+	if c.closesAtFirstToken && c.closedAt == 0 {
+		r.backend.stopCall(now, c)
+	}
+	c.firstToken = r.firstToken
+	host.Emit(now, c.job, r.emission.event, r.counter.getTokens())
 }

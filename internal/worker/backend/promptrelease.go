@@ -6,10 +6,11 @@ import (
 	"github.com/floorguard/floorguard/internal/base/bufferpool"
 )
 
-// beginLongStream follows core.LongStreamTokens. It replaces the prompt by what buildCompletion may still need of it.
-func (r *relay) beginLongStream() {
-	r.call.exchange.AllowDelay()
-	if r.sequences == nil && !r.counter.hasPromptCount && len(r.request.body) > maxInlineBytes/4 {
+// releasePrompt follows a stream's first token. It replaces the request's body by what buildCompletion may need of it.
+func (r *relay) releasePrompt() {
+	if r.counter.hasPromptCount {
+		r.releaseBody(r.request)
+	} else if r.sequences == nil && len(r.request.body) >= bufferpool.MinBytes {
 		request := *r.request
 		r.request.body = nil
 		r.getPromptEstimate = sync.OnceValue(func() uint32 {
@@ -17,8 +18,6 @@ func (r *relay) beginLongStream() {
 			return estimatePromptTokens(&request)
 		})
 		go r.getPromptEstimate()
-	} else if r.counter.hasPromptCount {
-		r.releaseBody(r.request)
 	}
 }
 
