@@ -77,7 +77,7 @@ func (s *system) stop() (err error) {
 // nginxConfig takes the upstream's address, the own one and the end of its listen directive.
 // Bodies stay in memory, and tokens are passed on at once.
 const nginxConfig = `daemon off; master_process off; worker_rlimit_nofile 16384; pid nginx.pid; error_log stderr crit;
-events { worker_connections 16384; }
+events { worker_connections 16384; multi_accept on; }
 http {
   access_log off; keepalive_requests 1000000; client_max_body_size 8m; client_body_buffer_size 8m;
   client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path fastcgi;
