@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/base/wait"
 	"github.com/floorguard/floorguard/internal/guard/shard"
 	"github.com/floorguard/floorguard/internal/guard/shardhost"
 	"github.com/floorguard/floorguard/internal/storage/requestid/archive"
@@ -62,7 +63,7 @@ func (l *shardLeadership) prepareSteps(prepared chan<- *shardhost.Step) {
 		}
 		next.Timer.EndStage("prepare")
 		prepared <- next
-		p.timer.Reset(l.GetTickInterval(next))
+		p.timer.Reset(wait.GetAlignedDelay(l.GetTickInterval(next)))
 	}
 }
 

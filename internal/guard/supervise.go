@@ -81,7 +81,23 @@ func (n *Node) superviseOnce() error {
 		}
 	}
 	n.workers.closeIdle()
+	n.markIdleGroups()
 	return nil
+}
+
+// markIdleGroups counts the control group as idle while every local shard is.
+func (n *Node) markIdleGroups() {
+	areAllIdle := true
+	for _, host := range *n.shards.Load() {
+		if group := host.group.Load(); group != nil {
+			isIdle := host.state.SampleIdleness(n.time.getMonotonic())
+			group.SetIdle(isIdle)
+			areAllIdle = areAllIdle && isIdle
+		}
+	}
+	if group := n.GetGroup(protocol.ControlGroup); group != nil {
+		group.SetIdle(areAllIdle)
+	}
 }
 
 // filterIOError returns err unless it is an error of the operating system, which the next check retries.

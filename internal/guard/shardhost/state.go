@@ -40,6 +40,8 @@ type Config struct {
 // State is a replica's committed state. ReadStats and GetOpenTicketCount are safe for concurrent use.
 // The other methods belong to the goroutine that applies the log.
 type State struct {
+	busyAt time.Duration // owned by the caller of SampleIdleness
+
 	id      protocol.ShardID
 	config  Config
 	archive Archive
@@ -104,6 +106,17 @@ func (s *State) GetOpenTicketCount() int {
 	s.statsMutex.Lock()
 	defer s.statsMutex.Unlock()
 	return s.stats.OpenTickets
+}
+
+// idleDelay is the time without an open ticket after which a shard is idle.
+const idleDelay = 2 * time.Second
+
+// SampleIdleness reports whether no call in the last idleDelay has found an open ticket. One goroutine may call it.
+func (s *State) SampleIdleness(monotonic time.Duration) bool {
+	if s.GetOpenTicketCount() > 0 {
+		s.busyAt = monotonic
+	}
+	return monotonic-s.busyAt >= idleDelay
 }
 
 // Apply applies a committed entry. leadership is the one that proposed it, or nil on a follower.

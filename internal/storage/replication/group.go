@@ -15,12 +15,16 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/floorguard/floorguard/internal/base/wait"
 	"github.com/floorguard/floorguard/internal/storage/replication/core"
 	"github.com/floorguard/floorguard/internal/storage/wal"
 )
 
 // closeTimeout bounds how long Close waits for the last writes to a stalled or full disk.
 const closeTimeout = 500 * time.Millisecond
+
+// timeAlignment gives the groups of a process the same multiples of an idle heartbeat interval.
+const timeAlignment = 100 * time.Millisecond
 
 // ErrClosed is returned by operations on a replica that has stopped.
 var ErrClosed = errors.New("replica is closed")
@@ -91,7 +95,7 @@ func Open(config Config) (*Group, error) {
 	g := &Group{
 		config:          config,
 		logger:          cmp.Or(config.Logger, slog.Default()),
-		startedAt:       time.Now(),
+		startedAt:       time.Now().Add(wait.GetAlignedDelay(timeAlignment) - timeAlignment),
 		writes:          newQueue[wal.Batch](),
 		events:          newQueue[core.Event](),
 		leaderChanges:   newQueue[leadership](),
@@ -208,6 +212,13 @@ func (g *Group) SetBulkUnreadable(isUnreadable bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.node.IsBulkUnreadable = isUnreadable
+}
+
+// SetIdle says whether no request waits for the group. Its leader then sends fewer heartbeats.
+func (g *Group) SetIdle(isIdle bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.node.IsIdle = isIdle
 }
 
 func (g *Group) handleTimer() {

@@ -145,6 +145,7 @@ func (g *guard) superviseShards() {
 			continue
 		}
 		node, now := host.replica.node, g.readMonotonic()
+		node.IsIdle = host.state.SampleIdleness(now)
 		successor, _ := host.handover.ChooseSuccessor(
 			&routing.LeadershipState{
 				Self:            g.Self,

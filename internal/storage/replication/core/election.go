@@ -18,8 +18,8 @@ type elector struct {
 	sender *sender
 	random *rand.Rand
 
-	leaderContactAt time.Duration
-	isExtended      bool // the failure timeout was extended once, because this process was paused
+	leaderContactAt time.Duration // includes the heartbeats that an idle leader omits, so it can be ahead
+	isExtended      bool          // the failure timeout was extended once, because this process was paused
 
 	formerLeader     uint64 // the leader that was last lost
 	formerContactAt  time.Duration
@@ -37,10 +37,13 @@ func (e *elector) addJitter(duration time.Duration) time.Duration {
 }
 
 // observeLeader restarts the failure timeout after a message from the leader.
-func (e *elector) observeLeader() {
+func (e *elector) observeLeader(isIdle bool) {
 	e.detector.observeGap(e.now, e.now-e.leaderContactAt, &e.config.Tuning)
-	e.leaderContactAt = e.now
-	e.deadline = e.now + e.getFailureTimeout()
+	e.leaderContactAt = max(e.leaderContactAt, e.now)
+	if isIdle {
+		e.leaderContactAt = e.now + max(idleHeartbeatInterval-e.config.HeartbeatInterval, 0)
+	}
+	e.deadline = e.leaderContactAt + e.getFailureTimeout()
 	e.isExtended = false
 }
 
@@ -69,7 +72,7 @@ func (e *elector) handleLeaderChange(previousLeader uint64, newTerm bool) {
 	case e.leader != 0:
 		e.leaderlessTerms = 0
 		e.leaderContactAt = e.now
-		e.observeLeader()
+		e.observeLeader(false)
 	case newTerm:
 		// An election is in progress. It needs a write here and a write on a voter.
 		timeout := (e.getFailureTimeout()/2 + 4*e.disk.latency) << min(e.leaderlessTerms, maxVoteBackoff)

@@ -28,6 +28,7 @@ func (n *Node) endLeadership(newTerm bool) {
 func (n *Node) resetLeadership() {
 	n.proposer.proposerState = proposerState{}
 	n.quorum.quorumState = quorumState{}
+	n.idleUntil = 0
 	n.transfer.transferState = transferState{}
 }
 
@@ -48,6 +49,7 @@ func (n *Node) tickLeader() {
 			n.getPeer(replica.ID).matchLag.observe(n.now, replica.Match, n.commit)
 		}
 	}
+	n.omitHeartbeatsIfIdle()
 	n.raft.Tick()
 	n.processReady()
 	for _, p := range n.peers {

@@ -35,6 +35,7 @@ type message struct {
 	deficit                       Deficit
 	waiting                       bool   // the sender is recovering and has not been admitted
 	applyLagging                  bool   // the sender's state machine is far behind its log
+	isIdle                        bool   // the next heartbeat is up to idleHeartbeatInterval away
 	attempt                       uint64 // identifies the recovery that a status, admit or resume is about
 
 	raftType                                 uint8
@@ -61,7 +62,7 @@ func (m *message) Code(c *codec.Coder) {
 	codec.Uint(c, &m.recovery)
 	codec.Uint(c, &m.deficit)
 	codec.Uint(c, &m.raftType)
-	codec.Flags(c, &m.waiting, &m.reject, &m.transfer, &m.applyLagging)
+	codec.Flags(c, &m.waiting, &m.reject, &m.transfer, &m.applyLagging, &m.isIdle)
 	wal.CodeEntries(c, &m.entries)
 	codec.SliceFunc(c, &m.replicas, func(c *codec.Coder, replica *Replica) {
 		codec.Uint(c, &replica.ID)

@@ -96,7 +96,7 @@ func (n *Node) handleRaftMessage(p *peer, m *message) {
 	case pb.MsgAppResp, pb.MsgHeartbeatResp:
 		if m.term == n.term && n.isLeader() {
 			if !m.isRelayed {
-				p.respondedAt = n.now
+				p.respondedAt = max(n.now, n.idleUntil)
 			}
 			n.pacer.creditResponse(p, m)
 			if n.quorum.isResigning && n.quorum.checkQuorum() {
@@ -107,7 +107,7 @@ func (n *Node) handleRaftMessage(p *peer, m *message) {
 	n.step(m.convertToRaft(&p.ID, &n.config.Self))
 	n.processReadyAfter(messageType == pb.MsgAppResp && !m.reject)
 	if p.ID == n.leader && m.term == n.term && (messageType == pb.MsgApp || messageType == pb.MsgHeartbeat) {
-		n.elector.observeLeader()
+		n.elector.observeLeader(m.isIdle)
 		if messageType == pb.MsgHeartbeat {
 			n.leaderView = m.replicas
 		}

@@ -43,6 +43,8 @@ type replica struct {
 	// deadline is the next heartbeat of a leader, the next status of a waiting replica, and the
 	// failure timeout or next campaign of any other.
 	deadline time.Duration
+	// idleUntil is when the heartbeat before an idle leader's next one would have been sent.
+	idleUntil time.Duration
 }
 
 // peer is what a replica knows of another.
@@ -50,7 +52,7 @@ type peer struct {
 	wal.PeerRecord
 	receivedAt  time.Duration // the last direct message of any kind
 	relayedAt   time.Duration // the last relayed one
-	respondedAt time.Duration // the last response to this replica as leader
+	respondedAt time.Duration // the last response to this replica as leader, or its idleUntil then
 	recovery    wal.RecoveryCause
 	deficit     Deficit // from its last message
 	// isApplyLagging is the peer's last statement that it could not lead at once.

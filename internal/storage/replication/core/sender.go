@@ -31,7 +31,7 @@ func (s *sender) sendRaftMessage(m *pb.Message) {
 	converted := convertFromRaft(m)
 	switch m.GetType() {
 	case pb.MsgHeartbeat:
-		converted.replicas = s.leaderView
+		converted.replicas, converted.isIdle = s.leaderView, s.idleUntil > s.now
 	case pb.MsgPreVote, pb.MsgPreVoteResp:
 		converted.membershipEntry = s.log.membershipEntry
 	}

@@ -33,6 +33,7 @@ type simulator struct {
 	lossRate                float64 // also the rate of duplicated and of very late messages
 	sendBytesPerSecond      int     // of one machine to all its peers; zero is unlimited
 	proposalPadding         int
+	omitsProposals          bool
 	isCut                   func(from, to uint64) bool
 	isRelayed               func(from, to uint64) bool
 
@@ -145,7 +146,7 @@ func (s *simulator) drawDuration(limit time.Duration) time.Duration {
 
 func (s *simulator) proposePeriodically() {
 	for _, m := range s.machines {
-		if m.epoch != 0 && s.now >= m.pausedUntil {
+		if m.epoch != 0 && s.now >= m.pausedUntil && !s.omitsProposals {
 			m.proposalCount++
 			value := fmt.Sprintf("%d/%d", m.epoch, m.proposalCount) + strings.Repeat(" ", s.proposalPadding)
 			m.proposals = append(m.proposals, value)
