@@ -66,12 +66,10 @@ func (h *queryHandler) replyUsage(to *session, query protocol.Query) {
 	}
 	owners := h.ledger.Ownerships.GetOwners(query.Key.Tenant())
 	reply := protocol.UsageReply{Handle: query.Handle, Shards: catalog.ListShards(owners)}
-	for _, model := range h.step.catalog.ListBilledModelIDs() {
-		if account, found := h.ledger.FindAccount(query.Key.Tenant(), model); found {
-			for class, usage := range h.ledger.GetAccounts()[account].Usage {
-				if usage != (protocol.Usage{}) {
-					reply.Rows = append(reply.Rows, protocol.UsageRow{Model: model, Class: protocol.Class(class), Usage: usage})
-				}
+	for _, account := range h.ledger.ListTenantAccounts(query.Key.Tenant()) {
+		for class, usage := range account.Usage {
+			if usage != (protocol.Usage{}) {
+				reply.Rows = append(reply.Rows, protocol.UsageRow{Model: account.Model, Class: protocol.Class(class), Usage: usage})
 			}
 		}
 	}

@@ -70,7 +70,7 @@ func (c *Catalog) ListModelNames(tenant protocol.TenantID) (names []string) {
 		}
 	}
 	for index := range c.ListedModels {
-		if listed := &c.ListedModels[index]; !listed.Deleted && c.FindModel(listed.Name) == nil {
+		if listed := &c.ListedModels[index]; !listed.Deleted && listed.Allows(tenant) && c.FindModel(listed.Name) == nil {
 			names = append(names, listed.Name)
 		}
 	}

@@ -3,6 +3,7 @@
 package ledgerstate
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -154,6 +155,7 @@ type State struct {
 	// A ticket's ID is its own hash, so tickets of about the same age share cache lines.
 	ticketsByID, ticketsByKey    hashIndex
 	accountsByKey, unsettledByID hashIndex
+	accountsByTenant             hashIndex
 
 	prefetchKeys    []protocol.RequestKey
 	prefetchIndexes []int32
@@ -164,27 +166,29 @@ func New() State {
 	return State{gateways: map[protocol.Incarnation]*Gateway{}, closed: new(requestid.Table),
 		meters:      map[protocol.TenantID]*Meter{},
 		ticketsByID: newHashIndex(1), ticketsByKey: newHashIndex(1), accountsByKey: newHashIndex(1),
-		unsettledByID: newIndexWithHeads(1, 1)} // It can be large, and few searches miss.
+		accountsByTenant: newIndexWithHeads(1, 1),
+		unsettledByID:    newIndexWithHeads(1, 1)} // It can be large, and few searches miss.
 }
 
 // Clone returns an independent copy between two entries.
 func (s *State) Clone() State {
 	clone := State{
-		Position:      s.Position,
-		Plans:         s.Plans,
-		Ownerships:    s.Ownerships,
-		skipped:       s.skipped,
-		tickets:       slices.Clone(s.tickets),
-		freeIndexes:   slices.Clone(s.freeIndexes),
-		unsettled:     s.unsettled.clone(),
-		accounts:      slices.Clone(s.accounts),
-		gateways:      map[protocol.Incarnation]*Gateway{},
-		meters:        s.copyMeters().buildIndex(),
-		closed:        s.closed.Clone(),
-		ticketsByID:   s.ticketsByID.clone(),
-		ticketsByKey:  s.ticketsByKey.clone(),
-		accountsByKey: s.accountsByKey.clone(),
-		unsettledByID: s.unsettledByID.clone(),
+		Position:         s.Position,
+		Plans:            s.Plans,
+		Ownerships:       s.Ownerships,
+		skipped:          s.skipped,
+		tickets:          slices.Clone(s.tickets),
+		freeIndexes:      slices.Clone(s.freeIndexes),
+		unsettled:        s.unsettled.clone(),
+		accounts:         slices.Clone(s.accounts),
+		gateways:         map[protocol.Incarnation]*Gateway{},
+		meters:           s.copyMeters().buildIndex(),
+		closed:           s.closed.Clone(),
+		ticketsByID:      s.ticketsByID.clone(),
+		ticketsByKey:     s.ticketsByKey.clone(),
+		accountsByKey:    s.accountsByKey.clone(),
+		accountsByTenant: s.accountsByTenant.clone(),
+		unsettledByID:    s.unsettledByID.clone(),
 	}
 	for _, table := range s.retained {
 		clone.retained = append(clone.retained, table.Clone())
@@ -267,6 +271,17 @@ func (s *State) FindAccount(tenant protocol.TenantID, model protocol.ModelID) (u
 	return uint32(index), index != noIndex
 }
 
+// ListTenantAccounts returns a tenant's accounts, in order of model.
+func (s *State) ListTenantAccounts(tenant protocol.TenantID) (accounts []*Account) {
+	for index := *s.accountsByTenant.getHead(uint64(tenant)); index != noIndex; index = s.accountsByTenant.next[index] {
+		if account := &s.accounts[index]; account.Tenant == tenant {
+			accounts = append(accounts, account)
+		}
+	}
+	slices.SortFunc(accounts, func(a, b *Account) int { return cmp.Compare(a.Model, b.Model) })
+	return accounts
+}
+
 // GetContract returns an account's contract in a window, or nil.
 func (s *State) GetContract(account uint32, window protocol.Window) *catalog.Contract {
 	contracts := s.accounts[account].contracts
@@ -304,6 +319,8 @@ func (s *State) EnsureBilledAccount(ticket *Ticket) uint32 {
 
 func (s *State) insertAccount(account *Account) {
 	s.accounts = append(s.accounts, *account)
+	s.accountsByTenant.add(uint64(account.Tenant), int32(len(s.accounts)-1),
+		func(index int32) uint64 { return uint64(s.accounts[index].Tenant) })
 	s.accountsByKey.add(hashAccount(account.Tenant, account.Model), int32(len(s.accounts)-1),
 		func(index int32) uint64 { return hashAccount(s.accounts[index].Tenant, s.accounts[index].Model) })
 }
