@@ -123,8 +123,6 @@ func formatChange(change admin.Change) string {
 			} else if value != nil {
 				values = append(values, fmt.Sprint(value))
 			} else if change.Action == "update" {
-				values = append(values, "unset")
-			} else if change.Action == "update" {
 				values = append(values, "none")
 			}
 		}

@@ -242,16 +242,26 @@ func testRevocation(t *testing.T, c *cluster) {
 
 func testImportedAndExpiringKeys(t *testing.T, c *cluster) {
 	path := filepath.Join(t.TempDir(), "keys.csv")
-	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, "tenant,sha256,expires\nhobby,%x,\nhobby,%x,2001-01-01T00:00:00Z\n",
-		sha256.Sum256([]byte("sk-current")), sha256.Sum256([]byte("sk-expired"))), 0o600))
+	require.NoError(
+		t,
+		os.WriteFile(path, fmt.Appendf(nil, "tenant,sha256,expires\nhobby,%x,\nhobby,%x,2001-01-01T00:00:00Z\n",
+			sha256.Sum256([]byte("sk-current")), sha256.Sum256([]byte("sk-expired"))), 0o600),
+	)
 	for range 2 {
-		require.Equal(t, "Imported 2 API keys, of which 1 are revoked or expired.\n", c.runCommand(t, "key", "import", "-f", path))
+		require.Equal(
+			t,
+			"Imported 2 API keys, of which 1 are revoked or expired.\n",
+			c.runCommand(t, "key", "import", "-f", path),
+		)
 	}
 	listModels := func(key string) call { return call{key: key, method: http.MethodGet, path: "/v1/models"} }
 	c.send(t, 200, listModels("sk-current"))
 	c.send(t, 401, listModels("sk-expired"))
 
-	created := gjson.Get(c.runCommand(t, "key", "create", "acme", "hobby", "--count", "2", "--expires", "2s", "--json"), "keys")
+	created := gjson.Get(
+		c.runCommand(t, "key", "create", "acme", "hobby", "--count", "2", "--expires", "2s", "--json"),
+		"keys",
+	)
 	require.JSONEq(t, `["acme","acme","hobby","hobby"]`, created.Get("#.tenant").Raw)
 	expiring := listModels(created.Get("3.secret").Str)
 	waitUntil(t, func() bool { return c.sendOnce(t, expiring).StatusCode == http.StatusUnauthorized })

@@ -44,7 +44,8 @@ func listLimitFields(tenant *catalog.Tenant) []field {
 	fields := []field{{name: "limits.requests_per_second"}, {name: "limits.tokens_per_minute"},
 		{name: "limits.max_concurrency"}, {name: "suspended"}}
 	limits := tenant.Limits
-	for index, limit := range []uint64{uint64(limits.RequestsPerSecond), limits.TokensPerMinute, uint64(limits.MaxConcurrency)} {
+	values := []uint64{uint64(limits.RequestsPerSecond), limits.TokensPerMinute, uint64(limits.MaxConcurrency)}
+	for index, limit := range values {
 		if limit != 0 {
 			fields[index].value = limit
 		}

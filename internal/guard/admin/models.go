@@ -54,7 +54,7 @@ func newModelSpec(model *config.Model) control.ModelSpec {
 	return control.ModelSpec{ListedModel: listed, TenantNames: model.Tenants}
 }
 
-// checkContractPools refuses a contract for an adapter or an alias, which would otherwise pass for a pool without workers.
+// checkContractPools refuses a contract for an adapter or an alias, which would pass for a pool without workers.
 func checkContractPools(body ApplyRequest, current *catalog.Catalog) error {
 	for _, tenant := range body.Tenants {
 		for _, contract := range tenant.Contracts {

@@ -44,8 +44,8 @@ func (b *Backend) needsAdapterCheck(request *rewrittenRequest) bool {
 	return checked != request.profile
 }
 
-// checkAdapter blocks, and uses the call's slot. It fails unless the server refuses a name of the adapter's form that it
-// cannot have. llama.cpp with one model, and SGLang without "base:", answer any name with their base model.
+// checkAdapter blocks, and uses the call's slot. It fails unless the server refuses an absent name of the adapter's
+// form. llama.cpp with one model, and SGLang without "base:", answer any name with their base model.
 func (b *Backend) checkAdapter(c *call) error {
 	adapter, suffix := c.request.model.Adapter, uuid.NewString()[:8]
 	probe := b.buildProbe(c.request.profile, 1, probeFields{"model": adapter + "-" + suffix})
@@ -87,7 +87,7 @@ func (r *rewrittenRequest) isAdapterError(err error) bool {
 		name := strings.ToLower(r.model.Adapter[strings.LastIndex(r.model.Adapter, ":")+1:])
 		message := strings.ToLower(reported.getMessage())
 		return reported.status == http.StatusNotFound ||
-			strings.Contains(message, name) && adapterErrorPattern.MatchString(strings.ReplaceAll(message, name, " "))
+			strings.Contains(message, name) && adapterErrorPattern.MatchString(message)
 	}
 	return errors.Is(err, errAdapterUnavailable)
 }

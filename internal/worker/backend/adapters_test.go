@@ -78,6 +78,7 @@ func TestAdapterThatTheServerDoesNotSelectIsNotBilled(t *testing.T) {
 		"answered by another model": {selectByName, "replaced", false},
 		"name ignored":              {selectAfterColon, "acme-lora", false},
 		"name after the base":       {selectAfterColon, "m:acme-lora", true},
+		"absent, with a short name": {selectAfterColon, "m:a", false},
 		"absent after the base":     {selectAfterColon, "m:absent", false},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -213,7 +213,11 @@ func FuzzScanEvents(f *testing.F) {
 		require.Equal(t, expected, actual)
 		require.Equal(t, wholeErr == nil, splitErr == nil)
 		require.True(t, wholeErr != nil || strings.Contains(input, "[DONE]"))
-		require.Equal(t, gjson.String, gjson.GetBytes(new(Backend).normalizeError([]byte(input), 400, protocol.ModelNames{}), "error.code").Type)
+		require.Equal(
+			t,
+			gjson.String,
+			gjson.GetBytes(new(Backend).normalizeError([]byte(input), 400, protocol.ModelNames{}), "error.code").Type,
+		)
 	})
 }
 

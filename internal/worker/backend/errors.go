@@ -59,7 +59,7 @@ var (
 	// parserErrorPattern is for an error after generated content, which can no longer be about the request's own JSON.
 	parserErrorPattern = regexp.MustCompile(`(?i)\bpars(e|er|ing)\b|\btool|utf-?8|schema|grammar|\bXML\b`)
 	// adapterErrorPattern matches a missing model or adapter in SGLang and llama.cpp, which give it status 400.
-	adapterErrorPattern = regexp.MustCompile(`lora|adapter|not found|does not exist`)
+	adapterErrorPattern = regexp.MustCompile(`(^|\s)(lora|adapters?)\s|not found|does not exist`)
 	// engineErrorPattern matches the end of vLLM's engine, which a stream reports with status 400.
 	engineErrorPattern = regexp.MustCompile(`(?i)engine|background loop`)
 )
@@ -168,7 +168,10 @@ func (b *Backend) describeInvalidRequest(err error) core.Completion {
 		details["param"] = refused.name
 	}
 	body, _ := encodeJSON(details) // Strings always encode.
-	return core.Completion{BackendStatus: http.StatusBadRequest, Body: b.normalizeError(body, http.StatusBadRequest, protocol.ModelNames{})}
+	return core.Completion{
+		BackendStatus: http.StatusBadRequest,
+		Body:          b.normalizeError(body, http.StatusBadRequest, protocol.ModelNames{}),
+	}
 }
 
 // translateError returns core.Completion's BackendStatus and Body. The text of a 5xx, or of any error after generated
