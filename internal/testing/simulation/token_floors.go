@@ -168,8 +168,10 @@ func (a *audit) checkTokenDecision(logged *record.Decision, contract *catalog.Co
 func (a *audit) settleTokens(closed *decision) {
 	account, outcome, window := a.getTokenAccount(closed.tenant), &closed.outcome, a.header.Time.Window()
 	var rest int64
-	if outcome.Billed {
-		weights := a.findLastCatalog(a.version).GetTokenWeights(modelName)
+	weights := a.findLastCatalog(a.version).GetTokenWeights(modelName)
+	if !outcome.Billed && outcome.Cause == protocol.CodeCancelled && !outcome.NeverStarted {
+		rest = closed.estimate/int64(weights.CachedInput)*int64(weights.Input) - closed.estimate
+	} else if outcome.Billed {
 		rest = int64(outcome.PromptTokens-outcome.CachedTokens)*int64(weights.Input) - closed.estimate +
 			int64(outcome.CachedTokens)*int64(weights.CachedInput) + int64(outcome.CompletionTokens)*int64(weights.Output)
 	}

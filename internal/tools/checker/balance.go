@@ -65,7 +65,6 @@ func (t *aggregate) sampleTicket(r *request, ticket *ticket) {
 		return
 	}
 	sample := chargeSample{window: window, sentAt: sentAt, admittedBy: admittedBy, closedBy: never}
-	// A failure that is not billed costs only the estimate, which is at most the whole prompt at the cached weight.
 	promptTokens := uint32(tenant.MaxPromptTokens)
 	if outcome := ticket.outcome; outcome != nil {
 		sample.openUntil, sample.closedBy = outcome.Time-tolerance, outcome.Time+tolerance
@@ -89,6 +88,8 @@ func (t *aggregate) sampleTicket(r *request, ticket *ticket) {
 	sample.maxCost = max(sample.minCost, sample.maxEstimate)
 	if ticket.outcome == nil && sample.minCost == 0 { // Its bill is unknown.
 		sample.maxCost = t.getCost(tenant, promptTokens, 0, uint32(tenant.MaxOutputTokens))
+	} else if sample.minCost == 0 && ticket.outcome.Code == history.CodeCancelled { // Any other failure costs the estimate.
+		sample.maxCost = t.getCost(tenant, promptTokens, 0, 0)
 	}
 	samples.charges = append(samples.charges, sample)
 }

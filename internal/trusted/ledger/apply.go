@@ -179,7 +179,7 @@ func (l *Ledger) applyOutcome(next *record.Outcome) error {
 	billed := l.EnsureBilledAccount(ticket)
 	account := &l.GetAccounts()[billed]
 	account.Usage[ticket.Class].Add(outcome)
-	if ticket.Estimate != 0 && outcome.Billed {
+	if ticket.Estimate != 0 && (outcome.Billed || assigned && outcome.Cause == protocol.CodeCancelled) {
 		l.settleTicket(ticket, outcome)
 	}
 	closed := requestid.Entry{

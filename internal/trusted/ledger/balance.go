@@ -68,13 +68,17 @@ func (l *Ledger) chargeRest(account uint32, balance *Balance, rest int64) {
 	l.chargeBalance(account, balance, window, rest, rest)
 }
 
-// settleTicket charges what a billed ticket costs beyond its estimate.
+// settleTicket charges what a ticket costs beyond its estimate. A cancellation without a bill costs its prompt,
+// or a tenant could have workers read prompts far beyond its floor.
 func (l *Ledger) settleTicket(ticket *Ticket, outcome *protocol.Outcome) {
 	contract := l.GetContract(ticket.Account, l.Time.Window())
 	if contract == nil || !contract.IsTokenFloor() {
 		return
 	}
 	balance := l.getBalance(ticket.Account, contract, new(protocol.Redirect))
+	if !outcome.Billed {
+		outcome = &protocol.Outcome{PromptTokens: ticket.Size.GetMinPromptTokens()}
+	}
 	rest, settled := contract.Weights.GetCost(outcome)-ticket.Estimate, &balance.Settled
 	settled.Count, settled.Cost, settled.LastWindow = settled.Count+1, settled.Cost+rest, l.Time.Window()
 	l.chargeRest(ticket.Account, &balance, rest)

@@ -102,6 +102,11 @@ func TestBalanceGainsUpToTheBurstAndCarriesDebt(t *testing.T) {
 	require.NoError(t, s.Apply(&record.Outcome{Ticket: 2, Outcome: protocol.Outcome{Cause: protocol.CodeWorkerLost}}))
 	s.advance(21 * time.Second)
 	require.EqualValues(t, -48, s.getRemaining(), "a failure costs its estimate")
+	s.advance(time.Second)
+	s.decide(s.newAttempt(40))
+	cancellation := protocol.Outcome{Cause: protocol.CodeCancelled}
+	require.NoError(t, s.Apply(&record.Outcome{Ticket: s.LastDecision, Outcome: cancellation}))
+	require.EqualValues(t, 52-40, s.getRemaining(), "a cancellation costs its prompt")
 }
 
 func TestEstimateAboveTheBillIsRefundedInTheNextWindow(t *testing.T) {
