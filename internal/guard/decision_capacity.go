@@ -10,7 +10,7 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
-// costSampleIndexes are the samples before which the costs are measured. A machine is often busy as its processes start.
+// costSampleIndexes are the samples before which the costs are measured. A machine is often busy at the start.
 var costSampleIndexes = []int{0, 5, 60}
 
 // measureCapacity keeps protocol.Pong.DecisionCapacity current.

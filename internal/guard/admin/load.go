@@ -38,7 +38,7 @@ type ShardLoad struct {
 	DecisionRPS uint64 `json:"decision_rps"`
 	// Utilization is the share of time, from 0 to 1, in which the leader decides.
 	Utilization float64 `json:"utilization"`
-	// CapacityRPS is the estimate of what the shard can decide, or 0 if that is unknown. FloorRPS is the sum of its floors.
+	// CapacityRPS estimates what the shard can decide, or is 0 if that is unknown. FloorRPS is the sum of its floors.
 	CapacityRPS uint64 `json:"capacity_rps"`
 	FloorRPS    uint64 `json:"floor_rps"`
 }
