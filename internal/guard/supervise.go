@@ -180,6 +180,7 @@ func (n *Node) reviewLeadership(host *shardHost, current *catalog.Catalog, succe
 		HasControlLink:  n.router.HasControlLink,
 		DecideTime:      time.Duration(leadership.decideTime.Load()),
 		RoundTrip:       time.Duration(leadership.MedianRoundTrip.Load()),
+		IsOverloaded:    leadership.IsOverloaded.Load(),
 		GetWorkRate:     n.peers.getWorkRate,
 		GetStealPercent: n.peers.getStealPercent,
 	}

@@ -42,6 +42,9 @@ const (
 	// Steal can also slow the machine's network while the steps have time to spare. Only the gateways see that. From
 	// slowRoundTrip, a request's two round trips take most of the 100 ms that P7 leaves of a 300 ms deadline.
 	slowRoundTrip = 35 * time.Millisecond
+	// Overload takes a leader's processor before a follower's, and would follow the leadership. A voter must then stay
+	// faster for overloadedSlowTime, in which the credit removes the load.
+	overloadedSlowTime = 3 * time.Second
 	// stealSettleTime is how long a guard must have led before its steal is that of a leader.
 	stealSettleTime = 3 * time.Second
 	// returnRatio is the most by which a preferred leader may be slower.
@@ -87,6 +90,8 @@ type LeadershipState struct {
 	DecideTime time.Duration
 	// RoundTrip is that of the median gateway to this leader.
 	RoundTrip time.Duration
+	// IsOverloaded is shard.Leader.IsOverloaded.
+	IsOverloaded bool
 	// GetWorkRate returns a peer's Speed.WorkRate, from its last pong, or 0.
 	GetWorkRate func(peer protocol.MemberID) uint64
 	// GetStealPercent returns a peer's Speed.StealPercent likewise.
@@ -188,6 +193,8 @@ type slownessWatch struct {
 	sampledAt, decideTime time.Duration
 	// saturatedCount counts the latest periods above saturatedLoad.
 	saturatedCount int
+	// lastAdequateAt is the last time at which the leader was not slow, or no voter was faster.
+	lastAdequateAt time.Duration
 }
 
 // observe returns a faster voter if the leader is slow, and otherwise 0.
@@ -202,10 +209,16 @@ func (w *slownessWatch) observe(state *LeadershipState) protocol.MemberID {
 		}
 	}
 	isSlow := w.decideShare+state.Speed.LostShare > maxLeaderLoad || state.RoundTrip > slowRoundTrip
-	if !isSlow || state.OpenTicketCount == 0 || state.Speed.WorkRate == 0 {
+	var voter protocol.MemberID
+	if isSlow && state.OpenTicketCount > 0 && state.Speed.WorkRate > 0 {
+		voter = w.findFasterVoter(state)
+	}
+	if voter == 0 {
+		w.lastAdequateAt = state.Monotonic
+	} else if state.IsOverloaded && state.Monotonic-max(w.lastAdequateAt, w.startedAt) < overloadedSlowTime {
 		return 0
 	}
-	return w.findFasterVoter(state)
+	return voter
 }
 
 // getMinRatio returns the multiple of the leader's work rate that the voter's must exceed.

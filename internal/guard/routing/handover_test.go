@@ -95,6 +95,21 @@ func TestLeadershipMovesOnlyWithACause(t *testing.T) {
 	}
 }
 
+func TestOverloadedLeaderHandsOverOnlyIfItStaysSlower(t *testing.T) {
+	var policy HandoverPolicy
+	rates := []uint64{100, 30, 90}
+	state := newLeadershipState(3, rates)
+	state.IsOverloaded, state.Speed.LostShare = true, 0.7
+	for range 10 {
+		rates[0], rates[2] = 100, 90
+		assert.Zero(t, runPolicy(&policy, state, overloadedSlowTime/2, 0))
+		rates[0], rates[2] = 50, 50
+		assert.Zero(t, runPolicy(&policy, state, speedPeriod, 0))
+	}
+	rates[0] = 100
+	assert.EqualValues(t, 1, runPolicy(&policy, state, overloadedSlowTime+speedPeriod, 0))
+}
+
 func TestRepeatedPausesCauseAHandoverAndOneDoesNot(t *testing.T) {
 	var policy HandoverPolicy
 	var meter SpeedMeter

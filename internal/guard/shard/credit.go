@@ -37,6 +37,13 @@ const (
 
 	// maxCreditGrowth doubles a limit in the two round trips before the samples show a change.
 	maxCreditGrowth = math.Sqrt2
+	// An admitted request also costs time when it ends, so a lack of processors shows later than that. Beyond its
+	// usual use, which is a mean over usualUseTime, a limit so takes doublingTime to double, and cautiousDoublingTime
+	// within cautionTime of a decrease.
+	usualUseTime, doublingTime        = time.Second, 50 * time.Millisecond
+	cautionTime, cautiousDoublingTime = 500 * time.Millisecond, 300 * time.Millisecond
+	// A shard is overloaded once requests have waited for credit for overloadTime, with no gap of overloadGap.
+	overloadTime, overloadGap = time.Second, 300 * time.Millisecond
 	// The total credit is at least minTotalCredit, and one for each session.
 	minTotalCredit = 16
 	// A new leader starts with idleCredit for each session, and at least minIdleTotalCredit, and keeps that without
@@ -70,7 +77,8 @@ func (s *delaySamples) getMean() time.Duration {
 
 // creditController keeps a limit on unacknowledged requests at which their round trip meets a target.
 type creditController struct {
-	limit float64
+	limit, usualUse float64
+	cautiousUntil   time.Duration
 	// samples are those since updatedAt.
 	samples   delaySamples
 	updatedAt time.Duration
@@ -106,13 +114,23 @@ func (c *creditController) addSamples(now time.Duration, added delaySamples, dem
 	} else {
 		factor = max(factor, math.Sqrt(ratio))
 	}
+	elapsed := now - c.updatedAt
 	if factor < 1 {
-		c.limit = usedCount * factor
+		c.limit, c.cautiousUntil = usedCount*factor, now+cautionTime
 	} else {
-		c.limit = min(c.limit*min(factor, maxCreditGrowth), float64(max(2*demand, goal.idle)))
+		c.limit = min(c.limit*min(factor, maxCreditGrowth), c.getGrowthBound(now), float64(max(2*demand, goal.idle)))
 	}
+	c.usualUse += (usedCount - c.usualUse) * float64(elapsed) / float64(elapsed+usualUseTime)
 	c.limit = max(c.limit, float64(goal.minimum))
 	c.samples, c.updatedAt = delaySamples{}, now
+}
+
+func (c *creditController) getGrowthBound(now time.Duration) float64 {
+	duration := doublingTime
+	if now < c.cautiousUntil {
+		duration = cautiousDoublingTime
+	}
+	return max(c.usualUse, c.limit*math.Exp2(min(float64(now-c.updatedAt)/float64(duration), 1)))
 }
 
 func (c *creditController) updatePathDelay(now time.Duration, isUnloaded, isLimiting bool) {
@@ -162,7 +180,9 @@ type creditIssuer struct {
 	plansVersion uint64
 	busyShare    float64
 	nextDivision time.Duration
-	sorted       []*sessionCredit
+	// Requests have waited for credit from limitedSince until limitedAt.
+	limitedSince, limitedAt time.Duration
+	sorted                  []*sessionCredit
 }
 
 // setCatalog derives the target from the contracts of all shards, whose nodes may share processors with this one's.
@@ -207,7 +227,19 @@ func (i *creditIssuer) updateCredits(now time.Duration, sessions []*session) {
 	if delay := i.takeMedianDelay(); delay.weight > 0 {
 		i.controller.addSamples(now, delay, demand, goal)
 	}
+	if float64(demand) > i.controller.limit {
+		if now-i.limitedAt > overloadGap {
+			i.limitedSince = now
+		}
+		i.limitedAt = now
+	}
 	i.divideTotal(demand)
+}
+
+// IsOverloaded reports whether the gateways have for some time offered more than the credit allows.
+func (l *Leader) IsOverloaded() bool {
+	issuer := &l.sessions.issuer
+	return l.step.elapsed-issuer.limitedAt <= overloadGap && issuer.limitedAt-issuer.limitedSince >= overloadTime
 }
 
 func (c *sessionCredit) getUsableDemand() int { return min(c.demand, int(c.controller.limit)) }

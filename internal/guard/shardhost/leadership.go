@@ -31,6 +31,8 @@ type Leadership struct {
 	IsDiskLow atomic.Bool
 	// MedianRoundTrip is a recent result of shard.Leader.GetMedianRoundTrip.
 	MedianRoundTrip atomic.Int64
+	// IsOverloaded is a recent result of shard.Leader.IsOverloaded.
+	IsOverloaded atomic.Bool
 	// Confirmed is signalled when a step has committed, which may end IsPipelineFull.
 	Confirmed chan struct{}
 	// LastStepTime is how long the last Decide took. Its caller sets it.
@@ -104,6 +106,7 @@ func (l *Leadership) Decide(
 	scheduler := l.leader.GetScheduler()
 	if scheduler != nil && monotonic >= l.nextReport {
 		l.nextReport = monotonic + shard.ReportInterval
+		l.IsOverloaded.Store(l.leader.IsOverloaded())
 		l.MedianRoundTrip.Store(int64(l.leader.GetMedianRoundTrip()))
 		plansVersion := l.committedPlansVersion.Load()
 		unknownTenants, unknownModels := l.leader.ListUnknownIDs(current)
