@@ -39,6 +39,9 @@ func (a *assignedJobs) assignJob(now protocol.Time, job *Job, w *worker) Placeme
 	job.isDeferred = !job.isTimely && job.slotCount > 1 && job.rank != rankBestEffort &&
 		w.getMissingSlots(job, setClaimable) > 0
 	placement.IsLight = job.rank == rankBestEffort && p.isLight(job.flow)
+	if job.isReclaiming = p.mayReclaim(job) && w.sets&setOverdue == 0; job.isReclaiming {
+		placement.ExcessTenant = p.excessFlow.tenant
+	}
 	job.assignedAt = now
 	w.scheduleLinkTrial(now, job.Gateway)
 	if job.hasLargePrompt() {

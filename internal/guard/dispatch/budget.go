@@ -18,6 +18,7 @@ import (
 //  3. A timely job may also borrow other contracts' idle slots, up to its contract's burst, until that contract has
 //     used the slot time of one burst beyond its concurrency. Unused concurrency repays that debt.
 //  4. Otherwise it waits.
+//  5. If a contract is lowered below its protected jobs, another contract's protected jobs may preempt the excess.
 
 const (
 	// bestEffortDivisor keeps this part of the slots from rule 2, so that one contract cannot stop all other traffic.
@@ -35,6 +36,8 @@ type terms struct {
 	// share is in slots, and deadline in seconds.
 	share, deadline    float64
 	concurrency, burst int32
+	// limit is concurrency before it shrinks to fit the pool.
+	limit int32
 	// tokenInterval is Placement.TokenInterval.
 	tokenInterval time.Duration
 }
@@ -109,6 +112,14 @@ func (f *flow) refundDebt(now protocol.Time, job *Job, execution time.Duration) 
 	}
 }
 
+func (f *flow) countExcessSlots() int32 { return f.counts[rankProtected] - f.limit }
+
+// mayReclaim applies rule 5. Each job with isReclaiming may preempt once, so no job within the limit is lost.
+func (p *pool) mayReclaim(job *Job) bool {
+	return p.excessFlow != nil && job.rank == rankProtected && job.isTimely &&
+		p.excessFlow.countExcessSlots() > p.reclaimingCount
+}
+
 // isOutsideShare reports whether the tenant's own use puts a job beyond its slot share. Conforming jobs of nominal
 // size always fit it. They seem not to only if an outage or a slow commit has delayed them or their outcomes.
 // The answer is logged, so it rests only on measured times. In doubt it is false, so that P7 covers the job.
@@ -177,6 +188,7 @@ func (v *inventory) addContracts(p *pool, contracts []catalog.Contract) {
 			share:       max(f.share, share),
 			deadline:    min(f.deadline, deadline),
 			burst:       max(f.burst, int32(min(contract.Burst, math.MaxInt32/4))),
+			limit:       max(f.limit, int32(budget.GetLimit(contract))),
 			concurrency: max(f.concurrency, int32(budget.GetConcurrency(contract))),
 		}
 		if rate := contract.MinOutputTokensPerSecond; rate != 0 {

@@ -76,6 +76,24 @@ func TestContractOfLongRequestsWaitsInsteadOfBeingPreempted(t *testing.T) {
 	})
 }
 
+// The first contract's long requests hold most slots when nearly all of its floor goes to the second.
+func TestLoweredContractYieldsOnlyItsExcess(t *testing.T) {
+	s := newScenario(fastCancel, shortCommit)
+	s.measureFrom = 0
+	s.tenants = []tenantSpec{
+		{floorRPS: 2400, rate: 2000, stop: 100 * time.Millisecond, size: newFixedSize(time.Minute)},
+		{floorRPS: 1, rate: 2000, start: 3 * time.Second, size: drawInteractiveSize},
+	}
+	s.actions = append(s.actions, action{2 * time.Second, func(c *cluster) {
+		s.tenants[0].floorRPS, s.tenants[1].floorRPS = 400, 2100
+		c.schedulers[0].SetCatalog(c.Now, s.buildCatalog())
+	}})
+	c := s.run()
+	assert.GreaterOrEqual(t, c.tenantResults[1].getOnTimeShare(), 0.999, "%+v", c.tenantResults[1])
+	assert.Positive(t, c.tenantResults[0].preempted)
+	assert.GreaterOrEqual(t, c.tenantResults[0].open, int(c.requests[0].flow.limit))
+}
+
 func TestBurstsFarFromTheGuardsAreNotPreempted(t *testing.T) {
 	s := newScenario(fastCancel, 60*time.Millisecond)
 	s.addTenants(3, tenantSpec{floorRPS: 400, burstSize: 400, size: drawInteractiveSize})

@@ -51,6 +51,8 @@ type Job struct {
 	isFirm, isPinned bool
 	// isDeferred is set for an assured job of several sequences that waits on its worker, where timely jobs overtake it.
 	isDeferred bool
+	// isReclaiming is set if it has Placement.ExcessTenant.
+	isReclaiming bool
 	// isPromisedSlot is set for a timely job whose worker should free a slot by startsBy.
 	isPromisedSlot bool
 	// isSlowIfRejected is set if it has Placement.RejectEarly and should find a free slot.
@@ -117,6 +119,7 @@ type Placement struct {
 	Priority                               protocol.Priority
 	Preempt, PreemptsBorrowed, RejectEarly bool
 	IsExclusive, IsLight                   bool
+	ExcessTenant                           protocol.TenantID
 	MaxSlots, UnreservedSlots              uint32
 	PreemptAfter, MaxWait                  time.Duration
 	Deadline, MinRunTime                   time.Duration
@@ -134,6 +137,7 @@ func (p *Placement) ToAssignment(id, watermark protocol.AssignmentID, timeout ti
 		RejectEarly:      p.RejectEarly,
 		IsExclusive:      p.IsExclusive,
 		IsLight:          p.IsLight,
+		ExcessTenant:     p.ExcessTenant,
 		MaxSlots:         p.MaxSlots,
 		UnreservedSlots:  p.UnreservedSlots,
 		PreemptAfter:     p.PreemptAfter,

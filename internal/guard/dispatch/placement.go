@@ -54,6 +54,8 @@ func getTiers(job *Job) tiers {
 		return p.getBestEffortTiers(job)
 	case job.mayPinSlots() && p.isAllNonPreemptive && job.slotCount == 1:
 		return tiers{trial, setPinnable, setSlow}
+	case p.mayReclaim(job):
+		return tiers{trial, setFree, setYielding, setOverdue, setNormal}
 	case job.isTimely && job.rank == rankProtected:
 		return tiers{trial, setFree, setYielding, setOverdue, setClaimable, setBacklog, otherShard, setSlow}
 	case job.mayPreemptBorrowed:
@@ -275,7 +277,7 @@ func (s *workerSelector) sampleWorker(job *Job, tier setMask) (best *worker) {
 	weight := s.getPreferenceWeight(job, tier)
 	if weight > 0 {
 		sampleCount = preferenceSampleCount
-	} else if job.slotCount > 1 || tier&(setOverdue|setClaimable|setBacklog|setOtherShard) != 0 ||
+	} else if job.slotCount > 1 || tier&(setOverdue|setClaimable|setBacklog|setOtherShard|setNormal) != 0 ||
 		job.isTimely && (job.hasLargePrompt() || p.hasNonPreemptive && p.allottedSlots < p.slotCount) {
 		sampleCount = maxSampleCount
 	}
@@ -305,6 +307,8 @@ func (w *worker) getLoad(job *Job, tier setMask) float32 {
 	switch {
 	case job.rank != rankBestEffort && w.isSharedWithoutPreemption():
 		return float32(w.counts[rankProtected]-w.pinned+1) / float32(int32(w.declaredSlots)-w.unreserved+1)
+	case tier == setNormal:
+		load -= 2 * w.longCount // The excess jobs are the long ones.
 	case tier == setOtherShard:
 		return float32(w.counts[rankProtected]+w.counts[rankBorrowed]) / float32(w.declaredSlots)
 	case job.rank != rankBestEffort && tier&(setFree|setPinnable) == 0:

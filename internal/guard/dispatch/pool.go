@@ -114,6 +114,10 @@ type pool struct {
 	counts                    [rankCount]int32
 	longSlots, exclusiveSlots int32
 
+	// excessFlow has the largest countExcessSlots above 0, or is nil. reclaimingCount counts the jobs with isReclaiming.
+	excessFlow      *flow
+	reclaimingCount int32
+
 	// nominal is the declared slots over the declared capacity, in seconds.
 	nominal float64
 
@@ -144,7 +148,7 @@ func (p *pool) refreshWorker(w *worker) {
 	var totals poolTotals
 	switch {
 	case w.position >= 0 && w.state == stateNormal:
-		sets = p.classifyNormalWorker(w)
+		sets = setNormal | p.classifyNormalWorker(w)
 		totals.declaredSlots = int32(w.declaredSlots)
 		if w.slots > 0 {
 			totals.slots, totals.assigned, totals.free = w.slots, w.assigned, max(w.slots-w.assigned, 0)
@@ -226,6 +230,9 @@ func (p *pool) countJob(now protocol.Time, job *Job, sign int32) {
 	}
 	if job.isPinned {
 		w.pinned += delta
+	}
+	if job.isReclaiming {
+		p.reclaimingCount += sign
 	}
 	if job.isExclusive {
 		p.exclusiveSlots += delta
@@ -318,7 +325,11 @@ func (p *pool) refresh(now protocol.Time) {
 	p.removeUnusedLinks(now)
 	p.decayPreferences()
 	var usageSum, weightedSum, executionSum float64
+	p.excessFlow = nil
 	for _, f := range p.flows {
+		if excess := f.countExcessSlots(); excess > 0 && (p.excessFlow == nil || excess > p.excessFlow.countExcessSlots()) {
+			p.excessFlow = f
+		}
 		f.chargeUsage(now)
 		f.noise.refresh()
 		f.usage *= recentDecay

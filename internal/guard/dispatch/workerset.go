@@ -25,6 +25,8 @@ const (
 	setBacklog
 	// setOtherShard workers have slots of another shard, which an assured job can preempt or wait for.
 	setOtherShard
+	// setNormal workers are in stateNormal.
+	setNormal
 	// setSlow workers are slow and have room.
 	setSlow
 	// setUnavailable workers are unreachable or silent, and have a free slot.

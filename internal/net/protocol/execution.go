@@ -36,6 +36,8 @@ type Assignment struct {
 	// Preempt lets the job, once it has waited PreemptAfter in the worker's queue, cancel a best-effort job,
 	// unless a slot is already being freed for it. With PreemptsBorrowed, it may then cancel a borrowed one.
 	Preempt, PreemptsBorrowed bool
+	// ExcessTenant, unless 0, holds more slots than a lowered contract allows. One of its jobs counts as borrowed.
+	ExcessTenant TenantID
 	// RejectEarly makes the worker reject the job on arrival if the tokens of its running jobs are
 	// overdue, or if it expects no slot within MaxWait. A job of PriorityBestEffort never has it.
 	RejectEarly bool
@@ -73,16 +75,19 @@ func (a *Assignment) Code(c *codec.Coder) {
 	codec.Uint(c, &a.ID)
 	codec.Delta(c, &a.Watermark, a.ID)
 	codec.Uint(c, &a.Priority)
-	hasRareFields := a.MaxSlots|a.UnreservedSlots != 0 || a.MinRunTime|a.TokenInterval|a.MaxPromptDelay != 0
+	hasRareFields := a.MaxSlots|a.UnreservedSlots != 0 || a.ExcessTenant != 0 ||
+		a.MinRunTime|a.TokenInterval|a.MaxPromptDelay != 0
 	codec.Flags(c, &a.Preempt, &a.PreemptsBorrowed, &a.RejectEarly, &a.IsExclusive, &a.IsLight, &hasRareFields)
 	if hasRareFields {
+		codec.Uint(c, &a.ExcessTenant)
 		codec.Uint(c, &a.MaxSlots)
 		codec.Uint(c, &a.UnreservedSlots)
 		codec.Duration(c, &a.MinRunTime)
 		codec.Duration(c, &a.TokenInterval)
 		codec.Duration(c, &a.MaxPromptDelay)
 	} else if c.IsDecoding() {
-		a.MaxSlots, a.UnreservedSlots, a.MinRunTime, a.TokenInterval, a.MaxPromptDelay = 0, 0, 0, 0, 0
+		a.ExcessTenant, a.MaxSlots, a.UnreservedSlots = 0, 0, 0
+		a.MinRunTime, a.TokenInterval, a.MaxPromptDelay = 0, 0, 0
 	}
 	codec.Duration(c, &a.PreemptAfter)
 	codec.Duration(c, &a.MaxWait)

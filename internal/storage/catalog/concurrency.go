@@ -59,6 +59,12 @@ func (b *SlotBudget) GetReserve(contract *Contract) float64 {
 	return share + margin*b.scales[0] + rest*b.scales[1]
 }
 
+// GetLimit returns GetConcurrency as it would be in a model with slots for all claims.
+func (b *SlotBudget) GetLimit(contract *Contract) uint32 {
+	unscaled := SlotBudget{model: b.model, scales: [2]float64{1, 1}}
+	return unscaled.GetConcurrency(contract)
+}
+
 // GetConcurrency returns the count of the contract's sequences that run without being preemptible, at least 1.
 func (b *SlotBudget) GetConcurrency(contract *Contract) uint32 {
 	return uint32(min(max(math.Round(b.GetReserve(contract)), 1), math.MaxInt32/4))

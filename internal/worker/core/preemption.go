@@ -13,8 +13,10 @@ const delayDivisor = 4
 // since arrival.
 func (j *Job) mayYieldTo(now protocol.Time, waiting *protocol.Assignment, arrival protocol.Time) bool {
 	switch {
-	case !waiting.Preempt || !j.isPreemptible() || j.Assignment.Priority == protocol.PriorityConforming:
+	case !waiting.Preempt || !j.isPreemptible():
 		return false
+	case j.Assignment.Priority == protocol.PriorityConforming:
+		return waiting.ExcessTenant != 0 && waiting.ExcessTenant == j.Tenant
 	case j.Assignment.Priority == protocol.PriorityBestEffort:
 		return true
 	default:
@@ -51,6 +53,9 @@ func (h *Host) preemptJobs(now protocol.Time, worker *Worker) {
 					return
 				}
 				missing -= preempted.SlotCount
+				if preempted.Assignment.Priority == protocol.PriorityConforming {
+					job.Assignment.ExcessTenant = 0
+				}
 				h.cancelJob(now, preempted, protocol.CodePreempted)
 			}
 		}
@@ -63,7 +68,7 @@ func (h *Host) preemptJobs(now protocol.Time, worker *Worker) {
 func (w *Worker) findJobToPreempt(now protocol.Time, waiting *Job) (best *Job, yieldingSlots int) {
 	var bestClass int
 	var bestLoss time.Duration
-	for _, priority := range [...]protocol.Priority{protocol.PriorityBestEffort, protocol.PriorityBorrowed} {
+	for priority := range protocol.PriorityBestEffort + 1 {
 		for job := w.running[priority].last; job != nil; job = job.previous {
 			isOwnProtectedJob := job.Tenant == waiting.Tenant && now < job.start.Add(job.Assignment.MinRunTime)
 			if isOwnProtectedJob || !job.mayYieldTo(now, &waiting.Assignment, waiting.arrival) {
