@@ -23,7 +23,7 @@ type contractObject struct {
 	FloorBytesPerSecond int64  `json:"floor_bytes_per_second"`
 	MaxConcurrency      uint32 `json:"max_concurrency,omitempty"`
 	// ProtectedConcurrency is absent while the contract is not in force.
-	ProtectedConcurrency uint32             `json:"protected_concurrency,omitempty"`
+	ProtectedConcurrency *uint32            `json:"protected_concurrency,omitempty"`
 	MinOutputRate        uint32             `json:"min_output_tokens_per_second,omitempty"`
 	TokenWeights         map[string]float64 `json:"token_weights,omitempty"`
 	Overflow             string             `json:"overflow"`
@@ -57,7 +57,7 @@ func (x *exchange) serveContracts() *apiError {
 			object := newContractObject(state, &contract)
 			if model := state.GetModel(contract.Model); model != nil {
 				budget := catalog.NewSlotBudget(model, plan.Contracts)
-				object.ProtectedConcurrency = budget.GetConcurrency(&contract)
+				object.ProtectedConcurrency = new(budget.GetConcurrency(&contract))
 			}
 			list.Data = append(list.Data, object)
 		}

@@ -202,7 +202,7 @@ func TestCancelledPromptKeepsItsSlotWhileOllamaReadsIt(t *testing.T) {
 }
 
 // Four small contracts fill the worker with requests that omit max_tokens and would run for 10 s.
-func TestRequestOverMaxRequestTokensLosesItsProtection(t *testing.T) {
+func TestContractsWithoutAWholeSlotDelayNoOtherContract(t *testing.T) {
 	t.Parallel()
 	const outputTokens, deadline = 2000, time.Second
 	for name, test := range map[string]struct {

@@ -33,9 +33,9 @@ const (
 
 // terms are those of a flow's contract, or zero.
 type terms struct {
-	// share is in slots, and deadline in seconds.
-	share, deadline    float64
-	concurrency, burst int32
+	// share and reserve, which is concurrency before rounding, are in slots. deadline is in seconds.
+	share, reserve, deadline float64
+	concurrency, burst       int32
 	// limit is concurrency before it shrinks to fit the pool.
 	limit int32
 	// tokenInterval is Placement.TokenInterval.
@@ -67,11 +67,12 @@ func (f *flow) getUnusedConcurrency() int32 {
 // grantBudget sets the rank of an assured job, and reports whether it may start.
 func (f *flow) grantBudget(now protocol.Time, job *Job) bool {
 	p, unused := f.pool, f.getUnusedConcurrency()
-	if job.slotCount <= unused {
+	job.rank = rankBorrowed
+	// A contract without a whole slot could otherwise never run a job that cannot be preempted.
+	if job.slotCount <= unused || f.concurrency == 0 && f.countAssuredSlots()+job.slotCount == 1 && job.mayPinSlots() {
 		job.rank, job.mayPreemptBorrowed = rankProtected, true
 		return true
 	}
-	job.rank = rankBorrowed
 	f.chargeDebt(now)
 	limit := p.getSpareSlots() + max(unused, 0)
 	job.mayPreemptBorrowed = false
@@ -80,7 +81,7 @@ func (f *flow) grantBudget(now protocol.Time, job *Job) bool {
 		allowance := int32(float64(f.concurrency)*min(p.overlap, 1) + f.getStrandedSlots())
 		excess := f.countAssuredSlots() - f.concurrency - allowance
 		job.mayPreemptBorrowed = job.isTimely &&
-			(excess < 0 || excess < f.burst && int64(p.countAssuredSlots()) < p.slotCount)
+			(excess < 0 || excess < max(f.burst, 1) && int64(p.countAssuredSlots()) < p.slotCount)
 		limit += allowance
 	}
 	return job.mayPreemptBorrowed || p.counts[rankBorrowed]+p.counts[rankOverdue]+job.slotCount <= limit ||
@@ -97,8 +98,9 @@ func (f *flow) getDebtLimit() float64 { return float64(max(f.burst, 1)) * minRun
 // chargeDebt adds the slot time since the previous call; it precedes each change of the contract's slots.
 // The debt can rise above its limit, so that a contract which always exceeds its concurrency stays above it.
 func (f *flow) chargeDebt(now protocol.Time) {
-	if excess := f.countAssuredSlots() + f.formerShardSlots - f.concurrency; excess > 0 || f.debt > 0 {
-		added := (float64(excess) - f.getStrandedSlots()) * getSecondsBetween(f.indebtedAt, now)
+	excess := float64(f.countAssuredSlots()+f.formerShardSlots) - max(float64(f.concurrency), f.reserve)
+	if excess > 0 || f.debt > 0 {
+		added := (excess - f.getStrandedSlots()) * getSecondsBetween(f.indebtedAt, now)
 		f.debt = min(max(f.debt+added, 0), 2*f.getDebtLimit())
 	}
 	f.indebtedAt = now
@@ -186,6 +188,7 @@ func (v *inventory) addContracts(p *pool, contracts []catalog.Contract) {
 		}
 		f.terms = terms{
 			share:       max(f.share, share),
+			reserve:     max(f.reserve, budget.GetReserve(contract)),
 			deadline:    min(f.deadline, deadline),
 			burst:       max(f.burst, int32(min(contract.Burst, math.MaxInt32/4))),
 			limit:       max(f.limit, int32(budget.GetLimit(contract))),

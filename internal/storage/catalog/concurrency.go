@@ -14,6 +14,8 @@ type SlotBudget struct {
 	model *Model
 	// scales are the parts of the last two claims of splitConcurrency that fit the model.
 	scales [2]float64
+	// roundsDown is set if the model lacks the slots to round the reserves to whole ones, and to at least 1.
+	roundsDown bool
 }
 
 // NewSlotBudget returns the division among those of contracts that are for model.
@@ -32,6 +34,13 @@ func NewSlotBudget(model *Model, contracts []Contract) SlotBudget {
 		}
 		room -= sum
 	}
+	var slotCount uint64
+	for index := range contracts {
+		if contracts[index].Model == model.ID {
+			slotCount += uint64(budget.GetConcurrency(&contracts[index]))
+		}
+	}
+	budget.roundsDown = slotCount > model.LiveSlots
 	return budget
 }
 
@@ -65,7 +74,12 @@ func (b *SlotBudget) GetLimit(contract *Contract) uint32 {
 	return unscaled.GetConcurrency(contract)
 }
 
-// GetConcurrency returns the count of the contract's sequences that run without being preemptible, at least 1.
+// GetConcurrency returns the count of the contract's sequences that run without being preemptible.
 func (b *SlotBudget) GetConcurrency(contract *Contract) uint32 {
-	return uint32(min(max(math.Round(b.GetReserve(contract)), 1), math.MaxInt32/4))
+	const roundingError = 1e-6
+	reserve := min(b.GetReserve(contract), math.MaxInt32/4)
+	if b.roundsDown {
+		return uint32(reserve + roundingError)
+	}
+	return uint32(max(math.Round(reserve), 1))
 }
