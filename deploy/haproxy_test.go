@@ -26,15 +26,23 @@ import (
 
 const haproxyMaxConnections = 200
 
+// pausedWeight makes a stub answer no check.
+const pausedWeight = -1
+
 // startGatewayStub serves a real operations server with the given weight, and an API that answers with name.
 // On /endless, output follows until the client leaves. /pending never answers, and counts in pendingCount until then.
 // /connection answers with the address of HAProxy's connection, once the request body has ended.
 // /truncated closes the connection within a chunked body.
-// It returns the rest of a server line.
-func startGatewayStub(t *testing.T, name string, weight, pendingCount *atomic.Int64) string {
+// It returns its address, and the rest of a server line with checks.
+func startGatewayStub(t *testing.T, name string, weight, pendingCount *atomic.Int64) (address, checkedServer string) {
 	operations := ops.New()
 	operations.SetReadiness(func() error { return nil })
-	operations.SetWeight(func() int { return int(weight.Load()) })
+	operations.SetWeight(func() int {
+		for weight.Load() == pausedWeight && t.Context().Err() == nil {
+			time.Sleep(10 * time.Millisecond)
+		}
+		return int(weight.Load())
+	})
 	operationsServer := httptest.NewServer(operations.Mux)
 	t.Cleanup(operationsServer.Close)
 	api := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -67,7 +75,7 @@ func startGatewayStub(t *testing.T, name string, weight, pendingCount *atomic.In
 	api.Config.Protocols.SetHTTP1(true)
 	api.Start()
 	t.Cleanup(api.Close)
-	return fmt.Sprintf(
+	return api.Listener.Addr().String(), fmt.Sprintf(
 		"%s port %d agent-port %[2]d",
 		api.Listener.Addr(),
 		operationsServer.Listener.Addr().(*net.TCPAddr).Port,
@@ -82,10 +90,14 @@ func startHAProxy(t *testing.T, firstWeight, secondWeight, pendingCount *atomic.
 	listenerFile, err := listener.(*net.TCPListener).File()
 	require.NoError(t, err)
 	require.NoError(t, listener.Close())
+	firstAddress, firstServer := startGatewayStub(t, "first", firstWeight, pendingCount)
+	secondAddress, secondServer := startGatewayStub(t, "second", secondWeight, pendingCount)
 	config := strings.NewReplacer(
 		"bind :8000", "bind fd@3",
-		"gateway-1.internal:8080 port 9100 agent-port 9100", startGatewayStub(t, "first", firstWeight, pendingCount),
-		"gateway-2.internal:8080 port 9100 agent-port 9100", startGatewayStub(t, "second", secondWeight, pendingCount),
+		"gateway-1.internal:8080 port 9100 agent-port 9100", firstServer,
+		"gateway-2.internal:8080 port 9100 agent-port 9100", secondServer,
+		"gateway-1.internal:8080", firstAddress,
+		"gateway-2.internal:8080", secondAddress,
 	).Replace(deploy.HAProxyConfig)
 	path := filepath.Join(t.TempDir(), "haproxy.cfg")
 	// Each thread has its own connections to the gateways.
@@ -172,29 +184,44 @@ func TestHAProxyReusesGatewayConnectionsForManyNewClients(t *testing.T) {
 	require.LessOrEqual(t, len(gatewayConnections), 2*clientsPerRound)
 }
 
+// countFirstGateway returns how many of 100 requests the first stub answers.
+func countFirstGateway(t *testing.T, url string) (count int) {
+	for range 100 {
+		response, err := http.Get(url)
+		require.NoError(t, err)
+		name, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusOK, response.StatusCode)
+		if string(name) == "first" {
+			count++
+		}
+	}
+	return count
+}
+
+func TestHAProxyAvoidsAPausedGatewayButNeverAll(t *testing.T) {
+	var firstWeight, secondWeight atomic.Int64
+	url := startHAProxy(t, &firstWeight, &secondWeight, new(atomic.Int64))
+	require.Positive(t, countFirstGateway(t, url))
+	firstWeight.Store(pausedWeight)
+	testsupport.WaitUntil(t, 2*time.Second, 50*time.Millisecond, "the first gateway is out", func() bool {
+		return countFirstGateway(t, url) == 0
+	})
+	secondWeight.Store(pausedWeight)
+	testsupport.WaitUntil(t, time.Minute, 50*time.Millisecond, "both gateways are used", func() bool {
+		return countFirstGateway(t, url) > 0
+	})
+}
+
 func TestHAProxyFollowsTheWeights(t *testing.T) {
 	var firstWeight, secondWeight atomic.Int64
 	url := startHAProxy(t, &firstWeight, &secondWeight, new(atomic.Int64))
-	const requestCount = 100
-	countFirst := func() (count int) {
-		for range requestCount {
-			response, err := http.Get(url)
-			require.NoError(t, err)
-			name, err := io.ReadAll(response.Body)
-			require.NoError(t, err)
-			require.NoError(t, response.Body.Close())
-			require.Equal(t, http.StatusOK, response.StatusCode)
-			if string(name) == "first" {
-				count++
-			}
-		}
-		return count
-	}
 	for _, step := range []struct{ first, second, minCount, maxCount int }{{5, 100, 0, 10}, {100, 5, 90, 100}, {100, 100, 35, 65}} {
 		firstWeight.Store(int64(step.first))
 		secondWeight.Store(int64(step.second))
 		testsupport.WaitUntil(t, time.Minute, 50*time.Millisecond, fmt.Sprintf("the shares are %+v", step), func() bool {
-			count := countFirst()
+			count := countFirstGateway(t, url)
 			return count >= step.minCount && count <= step.maxCount
 		})
 	}

@@ -24,7 +24,9 @@ const (
 	waitMeanTime   = 50 * time.Millisecond
 	priorWaitCount = 4
 	// workDecayTime is the time constant of the work, and the least time in which the limit changes by a factor of e.
-	workDecayTime           = 100 * time.Millisecond
+	workDecayTime = 100 * time.Millisecond
+	// From minSharedPressure on, a gateway checks in each contentionCheckInterval whether it competes for cores.
+	minSharedPressure       = 0.5
 	contentionCheckInterval = 100 * time.Millisecond
 	// limitStepInterval is the least time between two changes of the limit.
 	limitStepInterval = 2 * time.Millisecond
@@ -127,13 +129,13 @@ func (m *Machine) updateWorkLimit() {
 	}
 }
 
-// getSharedPressure returns ShardRequest.Pressure: the part of the contracts' pressure that this gateway's own shedding
-// has not removed. A gateway with mostly in-floor requests has little to shed, and the scheduler gives it no more time
-// than its neighbors. If it is merely busy, or stopped by a hypervisor, their shedding would not help it.
+// getSharedPressure returns ShardRequest.Pressure. A gateway with mostly in-floor requests has little to shed, and the
+// scheduler gives it no more time than its neighbors. If it is merely busy, or stopped by a hypervisor, their shedding
+// would not help it.
 func (m *Machine) getSharedPressure() protocol.Pressure {
 	c := &m.headroom
-	excess := c.contractWaits.getPressure(m.now) - 1
-	if excess <= 0 || m.config.MeasureContention == nil {
+	pressure := c.contractWaits.getPressure(m.now)
+	if pressure < minSharedPressure || m.config.MeasureContention == nil {
 		return 0
 	}
 	if m.now >= c.nextContentionCheck {
@@ -142,7 +144,7 @@ func (m *Machine) getSharedPressure() protocol.Pressure {
 	if !c.isContended {
 		return 0
 	}
-	return protocol.Pressure(excess * protocol.PressureScale)
+	return protocol.Pressure(pressure * protocol.PressureScale)
 }
 
 // takeHeadroom counts a best-effort request with a body of byteCount bytes, and reports false instead if it must be shed.

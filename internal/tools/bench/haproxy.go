@@ -36,20 +36,32 @@ func buildHAProxyConfig(gateways []clusterfile.Node, balancer scenario.Balancer)
 		switch directive := strings.TrimSpace(line); {
 		case strings.HasPrefix(directive, "bind "):
 			config.WriteString("    bind fd@3\n")
+		case strings.HasPrefix(directive, "server gateway-1 "):
+			if err := writeServerLines(&config, gateways, strings.Contains(directive, "agent-port")); err != nil {
+				return "", err
+			}
 		case strings.HasPrefix(directive, "server "):
 		case balancer == scenario.BalancerHAProxyUnweighted && strings.Contains(directive, "agent-check"):
 		default:
 			config.WriteString(line)
 		}
 	}
+	return config.String(), nil
+}
+
+func writeServerLines(config *strings.Builder, gateways []clusterfile.Node, hasChecks bool) error {
 	for _, gateway := range gateways {
 		ops, err := url.Parse(gateway.OpsURL)
 		if err != nil {
-			return "", fmt.Errorf("ops_url of %s: %w", gateway.Name, err)
+			return fmt.Errorf("ops_url of %s: %w", gateway.Name, err)
 		}
-		fmt.Fprintf(&config, "    server %s %s port %s agent-port %[3]s\n", gateway.Name, gateway.Address, ops.Port())
+		fmt.Fprintf(config, "    server %s %s", gateway.Name, gateway.Address)
+		if hasChecks {
+			fmt.Fprintf(config, " port %s agent-port %[1]s", ops.Port())
+		}
+		config.WriteString("\n")
 	}
-	return config.String(), nil
+	return nil
 }
 
 // startHAProxy starts HAProxy in front of the cluster's gateways, and sets b.haproxyURL.
