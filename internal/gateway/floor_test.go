@@ -132,3 +132,22 @@ func TestGatewayThatStartsCutOffExportsItsCatalogAge(t *testing.T) {
 		return err == nil && agePattern.Match(metrics)
 	})
 }
+
+func TestInFloorBodyAboveTheByteRateIsAssuredOrGetsAnExplicitError(t *testing.T) {
+	c := startClusterWithContract(t, "deadline_ms: 1000, floor_bytes_per_second: 1048576", 2)
+	// This memory covers the contract's floor_bytes_per_second, and three of the bodies.
+	c.restartGateway(t, "gateway-1", "--in-floor-bytes", "4000000", "--max-request-bytes", "1024")
+	t.Cleanup(func() { require.NoError(t, c.KillNode("worker-1")) })
+	t.Cleanup(func() { require.NoError(t, c.KillNode("gateway-1")) })
+	c.send(t, 202, call{tenant: "hobby", async: true, body: formatChat(65_000, false)})
+	for index := range 10 {
+		result := c.sendOnce(t, call{tenant: "hobby", async: true, body: formatImageChat(1_000_000)})
+		if index < 3 || result.StatusCode == 202 {
+			require.Equal(t, "assured", result.Header.Get("Floorguard-Class"), "%s", result.body)
+			continue
+		}
+		require.Equal(t, "guard_unavailable", result.getField("error.code"))
+		require.Contains(t, result.getField("error.message"), "floor_bytes_per_second")
+		require.Empty(t, result.Header.Get("Floorguard-Ticket"))
+	}
+}

@@ -295,7 +295,8 @@ func (x *exchange) serveInference() *apiError {
 // screenHead returns the refusal of a best-effort request for which the gateway has no headroom.
 func (x *exchange) screenHead() *apiError {
 	g := x.gateway
-	head := lifecycle.Head{Age: x.conn.MeasureHeadAge(), BodyBytes: max(x.conn.GetHeader().ContentLength(), 0)}
+	bodyBytes := max(x.conn.GetHeader().ContentLength()-len(byteOrderMark), 0)
+	head := lifecycle.Head{Age: x.conn.MeasureHeadAge(), BodyBytes: bodyBytes}
 	now := g.lock()
 	defer g.mutex.Unlock()
 	if !g.machine.ScreenHead(now, &x.Request, head) {

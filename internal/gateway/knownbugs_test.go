@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
 	"github.com/floorguard/floorguard/internal/tools/devcluster"
 )
 
@@ -25,22 +24,6 @@ func startClusterWithContract(t *testing.T, fields string, serviceTimeMS float64
 	contracts := call{tenant: "hobby", method: http.MethodGet, path: "/v1/contracts"}
 	waitUntil(t, func() bool { return c.sendOnce(t, contracts).getField("data.0.floor_rps") == "40" })
 	return c
-}
-
-func TestInFloorBodiesAboveTheByteRateAreAdmitted(t *testing.T) {
-	const reason = "an in-floor request is not admitted as assured"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		c := startClusterWithContract(t, "deadline_ms: 1000, floor_bytes_per_second: 1048576", 2)
-		// This memory covers the contract's floor_bytes_per_second.
-		c.restartGateway(t, "gateway-1", "--in-floor-bytes", "4000000", "--max-request-bytes", "1024")
-		t.Cleanup(func() { require.NoError(t, c.KillNode("worker-1")) })
-		t.Cleanup(func() { require.NoError(t, c.KillNode("gateway-1")) })
-		c.send(t, 202, call{tenant: "hobby", async: true, body: formatChat(65_000, false)})
-		for range 10 {
-			result := c.sendOnce(t, call{tenant: "hobby", async: true, body: formatImageChat(1_000_000)})
-			require.Equal(t, "assured", result.Header.Get("Floorguard-Class"), "%s: %s", reason, result.body)
-		}
-	})
 }
 
 func TestAssuredRequestWithoutMaxTokensIsNeverPreempted(t *testing.T) {

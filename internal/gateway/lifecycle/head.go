@@ -10,7 +10,7 @@ import (
 type Head struct {
 	// Age is how long the head has waited in its socket.
 	Age time.Duration
-	// BodyBytes is the declared length of the body, or 0 if it has none.
+	// BodyBytes is the least size of the body that its declared length allows.
 	BodyBytes int
 }
 

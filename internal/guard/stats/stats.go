@@ -371,14 +371,12 @@ func (c *Collector) addGatewayCounts(state *ledger.Ledger, counts *protocol.Coun
 	}
 	for _, shed := range counts.Shed {
 		c.selectCounts(state, shed.Model).Shed[min(int(shed.Cause), codeCount-1)] += uint64(shed.Count)
-		if shed.Model != 0 || !shed.MayBeInFloor() {
+		if shed.Model != 0 {
 			c.countShed(state, &shed, shed.Model)
 			continue
 		}
-		contracts := c.plans.FindPlan(shed.Window).Contracts
-		first, _ := slices.BinarySearchFunc(contracts, catalog.Contract{Tenant: shed.Tenant}, catalog.CompareContracts)
-		for index := first; index < len(contracts) && contracts[index].Tenant == shed.Tenant; index++ {
-			c.countShed(state, &shed, contracts[index].Model)
+		for _, contract := range c.plans.FindPlan(shed.Window).FindContracts(shed.Tenant) {
+			c.countShed(state, &shed, contract.Model)
 		}
 	}
 }

@@ -418,3 +418,11 @@ func TestSnapshotKeepsAGatewaysOrderlyShutdown(t *testing.T) {
 		require.Equal(t, !isFinal, r.summarize().IsIncomplete)
 	}
 }
+
+func TestBestEffortShedWithoutModelIsOfferedButUncertain(t *testing.T) {
+	r := newReplica(t)
+	shed := newShed(start, 0, 7)
+	shed.Cause = protocol.CodeOverloaded
+	r.advance(time.Second, shed)
+	require.Equal(t, stats.Counts{Offered: 7, HasUnknownModel: true}, r.getContract().LastMinute)
+}

@@ -285,12 +285,14 @@ func (b *reportBuilder) addSheds(sheds []protocol.Shed) {
 		if !b.containsWindow(shed.Window) {
 			continue
 		}
-		if shed.Model != 0 || !shed.MayBeInFloor() {
+		if shed.Model != 0 {
 			b.addShed(&shed, shed.Model)
 			continue
 		}
 		for _, model := range b.log.control.catalog.Models {
-			b.addShed(&shed, model.ID)
+			if b.contracted[contractKey{shed.Tenant, model.ID}] {
+				b.addShed(&shed, model.ID)
+			}
 		}
 	}
 }

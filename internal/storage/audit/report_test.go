@@ -278,7 +278,7 @@ func TestReportCountsShedsAgainstTheFloor(t *testing.T) {
 	}{
 		{1, protocol.CodeOverloaded, audit.Counts{Offered: 7, Shed: 7}},
 		{1, protocol.CodeGuardUnavailable, audit.Counts{Offered: 7, Shed: 7, FloorMissed: 5}},
-		{0, protocol.CodeOverloaded, audit.Counts{}},
+		{0, protocol.CodeOverloaded, audit.Counts{Offered: 7, Shed: 7, Incomplete: true}},
 		{0, protocol.CodeGuardUnavailable, audit.Counts{Offered: 7, Shed: 7, FloorMissed: 5, Incomplete: true}},
 	} {
 		history := audittest.NewHistory(1, 2, 1, 5)
