@@ -256,6 +256,19 @@ func (e *apiError) appendObject(buffer []byte) []byte {
 	return append(gjson.AppendJSONString(append(buffer, `,"code":`...), e.code), '}')
 }
 
+// The answers to a flood are encoded once.
+var overloadedBody, overloadedUncheckedBody = errOverloaded.encodeBody(nil), errOverloadedUnchecked.encodeBody(nil)
+
 func (e *apiError) appendBody(buffer []byte) []byte {
+	switch e {
+	case errOverloaded:
+		return append(buffer, overloadedBody...)
+	case errOverloadedUnchecked:
+		return append(buffer, overloadedUncheckedBody...)
+	}
+	return e.encodeBody(buffer)
+}
+
+func (e *apiError) encodeBody(buffer []byte) []byte {
 	return append(e.appendObject(append(buffer, `{"error":`...)), '}')
 }

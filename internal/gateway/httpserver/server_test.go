@@ -332,15 +332,15 @@ func TestDrainClosesIdleConnections(t *testing.T) {
 func TestPacerSpacesWorkAndRefusesPastTheLongestDelay(t *testing.T) {
 	const now = time.Hour
 	var account pacer
-	for expected := -throttleBurst; expected <= maxThrottleDelay; expected += time.Second {
-		delay, reserved := account.reserve(now, time.Second)
+	for expected := -throttleBurst; expected <= maxFloorThrottleDelay; expected += time.Second {
+		delay, reserved := account.reserve(now, time.Second, maxFloorThrottleDelay)
 		require.Equal(t, []any{expected, true}, []any{delay, reserved})
 	}
 	for range 2 {
-		_, reserved := account.reserve(now, time.Second)
+		_, reserved := account.reserve(now, time.Second, maxFloorThrottleDelay)
 		require.False(t, reserved)
 	}
-	_, reserved := account.reserve(now+time.Second, time.Second)
+	_, reserved := account.reserve(now+time.Second, time.Second, maxFloorThrottleDelay)
 	require.True(t, reserved, "a refusal reserves nothing")
 }
 

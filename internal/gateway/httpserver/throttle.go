@@ -10,8 +10,9 @@ const (
 	minThrottledBytes = 16 << 10
 	// throttleBurst is how far an account may run ahead of its rate.
 	throttleBurst = 50 * time.Millisecond
-	// maxThrottleDelay is the longest wait; a request that needs more is refused.
-	maxThrottleDelay = 10 * time.Second
+	// maxThrottleDelay is the longest wait; a request that needs more is refused. It is long for an account with a floor,
+	// whose body may be in-floor although it is throttled: earlier ones may have been duplicates, or invalid.
+	maxThrottleDelay, maxFloorThrottleDelay = 500 * time.Millisecond, 10 * time.Second
 )
 
 // pacer spaces out one account's use of the processor. The Go scheduler is fair
@@ -22,12 +23,12 @@ type pacer struct {
 	next atomic.Int64
 }
 
-// reserve returns the delay before work of that cost may start. It reserves nothing beyond maxThrottleDelay.
-func (p *pacer) reserve(now, cost time.Duration) (delay time.Duration, reserved bool) {
+// reserve returns the delay before work of that cost may start. It reserves nothing beyond maxDelay.
+func (p *pacer) reserve(now, cost, maxDelay time.Duration) (delay time.Duration, reserved bool) {
 	for {
 		next := p.next.Load()
 		start := max(time.Duration(next), now-throttleBurst)
-		if start-now > maxThrottleDelay {
+		if start-now > maxDelay {
 			return start - now, false
 		} else if p.next.CompareAndSwap(next, int64(start+cost)) {
 			return start - now, true
@@ -56,7 +57,11 @@ func (s *Server) reserveBandwidth(account *Account, byteCount int) (delay time.D
 		return 0, true
 	}
 	cost := time.Duration(byteCount) * time.Second / time.Duration(s.AccountBytesPerSecond)
-	return account.bodies.reserve(time.Since(s.start), cost)
+	maxDelay := maxThrottleDelay
+	if account.ReservedConnections.Load() > 0 {
+		maxDelay = maxFloorThrottleDelay
+	}
+	return account.bodies.reserve(time.Since(s.start), cost, maxDelay)
 }
 
 // ThrottleParsing waits as for byteCount more bytes of body. It reports false if the account is too far behind.
