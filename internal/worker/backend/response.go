@@ -302,9 +302,10 @@ func (r *relay) applyEmission(now protocol.Time, host *core.Host) {
 	r.firstToken = cmp.Or(r.firstToken, max(now.Sub(c.start), time.Microsecond))
 	c.contentEventCount++
 	c.lastContent = now
-	if c.contentEventCount == 1 {
+	switch c.contentEventCount {
+	case 1:
 		host.HandleFirstToken(now, c.job)
-	} else if c.contentEventCount == core.LongStreamTokens {
+	case core.LongStreamTokens:
 		c.exchange.AllowDelay()
 	}
 	if c.closesAtFirstToken && c.closedAt == 0 {
