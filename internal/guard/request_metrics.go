@@ -68,7 +68,8 @@ func collectRequests(w metricWriter, group, model string, counts *stats.RequestC
 			w.writeCounter("failed_total", "Tickets failed.", counts.Outcomes[cause], labels...)
 		}
 	}
-	for _, cause := range []protocol.Code{protocol.CodeOverloaded, protocol.CodeRateLimited, protocol.CodeGuardUnavailable} {
+	shedCauses := []protocol.Code{protocol.CodeOverloaded, protocol.CodeRateLimited, protocol.CodeGuardUnavailable}
+	for _, cause := range shedCauses {
 		w.writeCounter("shed_total", "Requests that gateways answered alone.", counts.Shed[cause],
 			"group", group, "model", model, "code", cause.String())
 	}
