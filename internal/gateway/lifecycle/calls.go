@@ -21,11 +21,12 @@ type WorkerClient struct {
 	*environment
 	machine ticketOwner
 
-	lastCall    uint64
-	calls       handleTable
-	links       linkPool
-	streamGap   time.Duration // see SetStreamGap
-	nextPredial time.Duration
+	lastCall      uint64
+	calls         handleTable
+	links         linkPool
+	streamGap     time.Duration // see SetStreamGap
+	nextPredial   time.Duration
+	nextLinkCheck time.Duration // see holdCall
 	// predialAddresses is listAddresses at the workersVersion predialVersion.
 	predialAddresses []string
 	predialVersion   uint64
@@ -56,7 +57,7 @@ type call struct {
 	// link is the connection that carries the call or will; linkIndex is its index in link.calls.
 	link      *Link
 	linkIndex int
-	// handle names the call in the messages on link, or 0 while the link is not connected.
+	// handle names the call in the messages on link, or 0 while the link is not connected or the call is held.
 	handle uint64
 	// uploadedBytes is the part of the body that was sent in BodyBlocks with handle.
 	uploadedBytes int
@@ -172,7 +173,7 @@ func (w *WorkerClient) startCall(request *Request) {
 	call.linkIndex = len(link.calls)
 	link.calls = append(link.calls, request)
 	link.hasStream = link.hasStream || request.Attempt.Stream
-	if link.connected {
+	if link.connected && !w.holdCall(request) {
 		w.writeCall(request)
 	}
 }

@@ -44,9 +44,11 @@ type Link struct {
 	// suspected says that the Ping is overdue, or that the dial is one of redialLink.
 	// The link then takes no new assignment.
 	suspected bool
-	acks      ackQueue
-	reads     readQueue
-	uploads   uploadQueue
+	// hasHeldCalls says that calls may wait for the answer to that Ping.
+	hasHeldCalls bool
+	acks         ackQueue
+	reads        readQueue
+	uploads      uploadQueue
 	// streamGap is that of the last protocol.LinkOptions. hasStream says that calls has had a stream since it was empty.
 	streamGap time.Duration
 	hasStream bool

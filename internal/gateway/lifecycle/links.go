@@ -113,6 +113,9 @@ func (w *WorkerClient) recordFrame(now time.Duration, link *Link) {
 	}
 	link.lastReceivedAt = w.uptime
 	link.resetSilence(w.uptime)
+	if link.hasHeldCalls {
+		w.writeHeldCalls(link)
+	}
 }
 
 // HandleStorageFull sheds the best-effort requests for whose results the worker has no room.

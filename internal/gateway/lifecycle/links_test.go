@@ -215,3 +215,36 @@ func TestRedialEndsAfterARefusalOrTheWorkersLoss(t *testing.T) {
 		})
 	}
 }
+
+// assignConforming assigns a new conforming request to worker 1, after a quiet period on its link.
+func (h *harness) assignConforming(assignment protocol.AssignmentID) {
+	request := h.submit(newRequest(assuredTenant))
+	h.runFor(quietLinkTime)
+	h.update(request, protocol.Update{State: protocol.StateAssigned, Worker: 1, Class: protocol.Assured,
+		Assignment: protocol.Assignment{ID: assignment, Deadline: time.Second}})
+}
+
+func TestConformingRequestIsWrittenOnceAQuietLinkAnswers(t *testing.T) {
+	h := newHarness(t, 1, RouteDirect)
+	link := h.startRunning(newRequest(assuredTenant))
+	h.assignConforming(2)
+	h.assignConforming(3)
+	require.Len(t, h.dispatches, 1)
+	require.Equal(t, 1, h.workerPings)
+	h.Workers.HandleWorkerPong(h.time, link)
+	require.Len(t, h.dispatches, 3)
+	require.Empty(t, h.takeReportKinds())
+}
+
+func TestRequestForAFailedWorkerIsProvenUndelivered(t *testing.T) {
+	h := newHarness(t, 1, RouteDirect)
+	link := h.startRunning(newRequest(assuredTenant))
+	h.assignConforming(2)
+	h.assignConforming(3)
+	h.runFor(minLinkTimeout + linkTickInterval)
+	require.ElementsMatch(t,
+		[]protocol.ReportKind{protocol.ReportUnreachable, protocol.ReportUndelivered, protocol.ReportUndelivered},
+		h.takeReportKinds())
+	h.Workers.HandleWorkerPong(h.time, link)
+	require.Len(t, h.dispatches, 1)
+}

@@ -37,7 +37,7 @@ func (w *WorkerClient) getOwnDelay() (delay time.Duration) {
 
 // getTimeout returns the time to wait for a frame, at most limit. A large body may cause packet loss.
 func (l *Link) getTimeout(ownDelay, limit time.Duration) time.Duration {
-	if l.confirmedCall >= l.dispatchedCall && len(l.uploads.window.pending) == 0 ||
+	if l.confirmedCall >= l.dispatchedCall && len(l.uploads.window.pending) == 0 && !l.hasHeldCalls ||
 		slices.ContainsFunc(l.calls, func(r *Request) bool { return len(r.Body) >= protocol.BodyBlockBytes }) {
 		return limit
 	}
@@ -55,12 +55,11 @@ func (w *WorkerClient) checkSilence(link *Link, ownDelay time.Duration) {
 		}
 	case link.pingedAt == 0:
 		if silence >= link.getTimeout(ownDelay, maxLinkPingTimeout) {
-			link.pingedAt = w.uptime
-			link.pingedCall = link.dispatchedCall
-			w.sendPing(link)
+			w.pingSilentLink(link)
 		}
 	case !link.suspected && w.uptime-link.pingedAt >= link.getTimeout(ownDelay, maxLinkPongTimeout):
 		link.suspected = true
+		w.failHeldCalls(link)
 		for _, request := range link.calls {
 			w.machine.reportAssignment(request, protocol.ReportUnreachable, protocol.Outcome{})
 		}
