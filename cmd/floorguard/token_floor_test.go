@@ -21,7 +21,9 @@ tenants:
   - name: acme
     contracts:
       - {model: sim, floor_tokens_per_second: 200, burst: 200, deadline_ms: 5000, min_output_tokens_per_second: 5,
-         overflow: reject, ends_at: 2100-01-01T00:00:00Z}`)
+         overflow: reject, ends_at: 2100-01-01T00:00:00Z}
+  - name: successor
+    contracts: [{model: sim, floor_tokens_per_second: 1000, deadline_ms: 5000, starts_at: 2100-01-01T00:00:00Z}]`)
 	c := startDev(t, t.TempDir(), "--shards", "2", "--gateways", "1", "--workers", "1", "--batching", "8b-h100",
 		"--capacity-tokens-per-second", "1000", "--tenants", tenants)
 	client := newSDKClient(c.file.FindNode("gateway-1").URL, c.file.APIKeys["acme"])

@@ -57,8 +57,8 @@ func listContractFields(contract *catalog.Contract) []field {
 		floorBytesPerSecond = rate
 	}
 	var overflow any
-	if contract.RejectsOverflow {
-		overflow = config.OverflowReject
+	if contract.RejectsOverflow || contract.IsTokenFloor() {
+		overflow = contract.GetOverflowName()
 	}
 	return []field{
 		{"floor_rps", omitZero(contract.FloorRPS)},

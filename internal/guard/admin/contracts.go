@@ -148,6 +148,8 @@ func listContracts(current *catalog.Catalog, shardReports []replicaReport) []Con
 			FloorTokens:    contract.FloorTokens,
 			ReservedTokens: contract.ReservedTokens,
 			MaxConcurrency: contract.MaxConcurrency,
+			StartsAt:       contract.StartsAt.ToBound(),
+			EndsAt:         contract.EndsAt.ToBound(),
 			DeadlineMS:     contract.Deadline.Milliseconds(),
 			State:          state,
 			Reason:         reason,

@@ -137,15 +137,17 @@ type WorkerStatus struct {
 
 // ContractStatus describes one contract.
 type ContractStatus struct {
-	Tenant         string `json:"tenant"`
-	Model          string `json:"model"`
-	Shard          int    `json:"shard"`
-	FloorRPS       uint32 `json:"floor_rps"`
-	ReservedRPS    uint32 `json:"reserved_rps"`
-	FloorTokens    uint32 `json:"floor_tokens_per_second,omitzero"`
-	ReservedTokens uint32 `json:"reserved_tokens_per_second,omitzero"`
-	MaxConcurrency uint32 `json:"max_concurrency,omitzero"`
-	DeadlineMS     int64  `json:"deadline_ms"`
+	Tenant         string    `json:"tenant"`
+	Model          string    `json:"model"`
+	Shard          int       `json:"shard"`
+	FloorRPS       uint32    `json:"floor_rps"`
+	ReservedRPS    uint32    `json:"reserved_rps"`
+	FloorTokens    uint32    `json:"floor_tokens_per_second,omitzero"`
+	ReservedTokens uint32    `json:"reserved_tokens_per_second,omitzero"`
+	MaxConcurrency uint32    `json:"max_concurrency,omitzero"`
+	DeadlineMS     int64     `json:"deadline_ms"`
+	StartsAt       time.Time `json:"starts_at,omitzero"`
+	EndsAt         time.Time `json:"ends_at,omitzero"`
 	// State is reserved, shortfall or scheduled.
 	State  string `json:"state"`
 	Reason string `json:"reason,omitempty"`

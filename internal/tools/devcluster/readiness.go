@@ -75,11 +75,10 @@ func (c *Cluster) waitUntilServing(ctx context.Context, tenants *config.TenantsF
 		}
 	}
 	_, err = c.waitForStatus(ctx, client, func(status *admin.Status) error {
-		if status.Time.Before(effectiveTime) ||
-			slices.ContainsFunc(
-				status.Contracts,
-				func(contract admin.ContractStatus) bool { return contract.State == "scheduled" },
-			) {
+		isPending := func(contract admin.ContractStatus) bool {
+			return contract.State == "scheduled" && !contract.StartsAt.After(status.Time)
+		}
+		if status.Time.Before(effectiveTime) || slices.ContainsFunc(status.Contracts, isPending) {
 			return errors.New("the contracts are not yet in force")
 		}
 		return nil
