@@ -25,7 +25,7 @@ tenants:
       trace: {}
       prompt_tokens: {max: 16000}
       output_tokens: {max: 1000}
-      shares: {stream: 1, keyless: 0.5}
+      shares: {stream: 1, keyless: 0.5, probe: 0.02}
   - name: greedy
     floor_tokens_per_second: 26000
     rate_rps: 5

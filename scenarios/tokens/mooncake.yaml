@@ -26,7 +26,7 @@ tenants:
       trace: {prefixes: true}
       prompt_tokens: {max: 120000}
       output_tokens: {max: 2000}
-      shares: {stream: 1, keyless: 0.5}
+      shares: {stream: 1, keyless: 0.5, probe: 0.02}
   - name: greedy
     floor_tokens_per_second: 32000
     rate_rps: 1.2

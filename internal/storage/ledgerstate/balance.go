@@ -110,6 +110,12 @@ type OpenCount struct {
 	Count uint32
 }
 
+// SetOpenCount replaces an earlier count of shard. A request passes a shard twice if it races with a move back.
+func (h *Handover) SetOpenCount(shard protocol.ShardID, count uint32) {
+	h.OpenCounts = slices.DeleteFunc(h.OpenCounts, func(open OpenCount) bool { return open.Shard == shard })
+	h.OpenCounts = append(h.OpenCounts, OpenCount{shard, count})
+}
+
 // SumOpenCounts omits those of shard, to which the tenant may be returning.
 func (h Handover) SumOpenCounts(shard protocol.ShardID) (sum uint32) {
 	for _, open := range h.OpenCounts {

@@ -66,15 +66,16 @@ func (t *aggregate) sampleTicket(r *request, ticket *ticket) {
 	}
 	sample := chargeSample{window: window, sentAt: sentAt, admittedBy: admittedBy, closedBy: never}
 	promptTokens := uint32(tenant.MaxPromptTokens)
+	for _, execution := range r.executions { // Every ticket of a request has the same prompt.
+		promptTokens = cmp.Or(execution.PromptTokens, promptTokens)
+	}
 	if outcome := ticket.outcome; outcome != nil {
 		sample.openUntil, sample.closedBy = outcome.Time-tolerance, outcome.Time+tolerance
+		if outcome.Billed && outcome.State == history.StateCompleted {
+			promptTokens = outcome.PromptTokens
+		}
 		if outcome.Billed {
 			sample.minCost = t.getCost(tenant, outcome.PromptTokens, outcome.CachedTokens, outcome.CompletionTokens)
-		}
-	}
-	for _, execution := range r.executions {
-		if execution.Ticket == ticket.id && execution.End != 0 {
-			promptTokens = execution.PromptTokens
 		}
 	}
 	if result := ticket.result; result != nil {

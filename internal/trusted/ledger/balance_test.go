@@ -242,3 +242,19 @@ func advanceMove(owners []catalog.Owner, target protocol.ShardID) []catalog.Owne
 	}
 	return next.Owners
 }
+
+func TestOwnerThatARequestPassesTwiceCountsItsTicketsOnce(t *testing.T) {
+	source, target := newTokenShard(t, 0), newTokenShard(t, 1)
+	for range tokenContract.MaxConcurrency - 1 {
+		source.decide(source.newAttempt(2))
+	}
+	owners := []catalog.Owner{{State: catalog.OwnerSealing}, {Sequence: 1, Shard: 1}}
+	source.setPlans(tokenContract, owners)
+	target.setPlans(tokenContract, owners)
+	attempt := source.newAttempt(2)
+	for range 2 {
+		attempt.Redirect = source.NewRedirect(&attempt, &owners[1])
+	}
+	require.Equal(t, ledger.Reserved, target.decide(attempt))
+	require.Equal(t, ledger.AboveConcurrency, target.decide(attempt))
+}

@@ -53,8 +53,7 @@ func (l *Ledger) NewRedirect(attempt *protocol.Attempt, next *catalog.Owner) pro
 		if contract := l.GetContract(account, window); contract != nil && contract.MaxConcurrency != 0 &&
 			l.Ownerships.IsHandingOver(attempt.Tenant, l.Shard, window) {
 			handover := ledgerstate.DecodeHandover(&attempt.Redirect)
-			open := ledgerstate.OpenCount{Shard: l.Shard, Count: l.GetAccounts()[account].OpenAssuredCount}
-			handover.OpenCounts = append(handover.OpenCounts, open)
+			handover.SetOpenCount(l.Shard, l.GetAccounts()[account].OpenAssuredCount)
 			if contract.IsTokenFloor() {
 				handover.Balance = l.getBalance(account, contract, &attempt.Redirect)
 				handover.Balance.Settled.Shard = l.Shard
