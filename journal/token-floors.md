@@ -39,12 +39,15 @@ The code trace's bursts last minutes, and need a stated `burst`. A default of 60
 
 ## What failed
 
-Every error was in the move.
+Three errors were in the move.
 
 1. The new owner first adopted the balance once for each period of ownership, and then charged one sum of the former owners' outcomes. A shard that had decided nothing could so hand back a fresh balance (found by reasoning),
    and a shard to which the tenant returned lost its own outcomes (found by comparing three ledgers with one). Now the balance with the latest decision wins, and the sums are kept by shard, which makes the merge idempotent.
 2. A shard to which the tenant was returning passed on no open count: 4 of 150 simulated runs exceeded `max_concurrency`.
 3. A request that raced with two moves passed one shard twice, and its open tickets counted twice: 1 of 300 runs refused an in-floor request.
+
+A pending decrease first held the higher rate in each unit, although a shard uses one plan at a time. An exchange between a request floor and a token floor then waited for its own shard,
+and in 1 of 4,000 runs a leader's loss delayed it past its first window. It now holds the plan that takes more of the pool.
 
 `dev` also waited forever for a contract that starts later.
 

@@ -52,7 +52,8 @@ func newShardMoveCommand() *cobra.Command {
 		Long: `Move a tenant to another shard while it is served. Its open tickets finish on the former shard.
 
 Until request_id_retention has passed, a request whose Idempotency-Key is not a UUIDv7 or ULID
-first asks the former shard, and so needs it to be available.`,
+first asks the former shard, and so needs it to be available. With a token floor or a
+max_concurrency, every request does so for request_timeout, and at least 10 minutes.`,
 		Example: "  floorguard shard move acme 2",
 		Args:    cobra.ExactArgs(2),
 	}

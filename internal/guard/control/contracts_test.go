@@ -58,14 +58,14 @@ func TestRequestAndTokenFloorsShareOnePool(t *testing.T) {
 	}
 }
 
-func TestChangeOfUnitWaitsForNoCapacityOfItsOwn(t *testing.T) {
-	c := newCluster(t, 2, 4)
-	require.NoError(t, c.applyContracts(control.ContractSpec{FloorRPS: 400}))
-	c.run(3 * time.Second)
-	require.NoError(t, c.applyContracts(control.ContractSpec{FloorTokens: 20_000}))
-	from := c.catalog.Plans.GetLatest().From
-	c.run(from.Start().Sub(c.now))
-	require.Equal(t, []uint32{20_000}, c.listReservedRates(from))
+func TestChangeOfUnitOnOneShardWaitsForNoAcknowledgement(t *testing.T) {
+	for _, shardCount := range []int{1, 2} {
+		c := newCluster(t, shardCount, 4)
+		require.NoError(t, c.applyContracts(control.ContractSpec{FloorRPS: 400}))
+		c.run(3 * time.Second)
+		require.NoError(t, c.applyContracts(control.ContractSpec{FloorTokens: 20_000}))
+		require.Equal(t, []uint32{20_000}, c.listReservedRates(c.catalog.Plans.GetLatest().From))
+	}
 }
 
 func TestDefaultsOfATokenFloor(t *testing.T) {

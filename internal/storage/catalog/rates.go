@@ -66,15 +66,31 @@ func (r Rates) ScaleToFit(capacity Rates) Rates {
 	} else if r.Tokens == 0 || capacity.Tokens == 0 || capacity.Requests == 0 {
 		return Rates{Requests: min(r.Requests, capacity.Requests)}
 	}
-	multiply := func(a, b uint64) *big.Int {
-		return new(big.Int).Mul(new(big.Int).SetUint64(a), new(big.Int).SetUint64(b))
-	}
-	demand := new(big.Int).Add(multiply(r.Requests, capacity.Tokens), multiply(r.Tokens, capacity.Requests))
+	demand := r.computeLoad(capacity)
 	scale := func(rate uint64) uint64 {
 		product := multiply(rate, capacity.Requests)
 		return product.Div(product.Mul(product, new(big.Int).SetUint64(capacity.Tokens)), demand).Uint64()
 	}
 	return Rates{scale(r.Requests), scale(r.Tokens)}
+}
+
+func multiply(a, b uint64) *big.Int {
+	return new(big.Int).Mul(new(big.Int).SetUint64(a), new(big.Int).SetUint64(b))
+}
+
+// computeLoad returns the fraction of capacity that r takes, times both rates of capacity.
+func (r Rates) computeLoad(capacity Rates) *big.Int {
+	return new(big.Int).Add(multiply(r.Requests, capacity.Tokens), multiply(r.Tokens, capacity.Requests))
+}
+
+// SelectLarger returns the one of r and other that takes more of capacity.
+func (r Rates) SelectLarger(other, capacity Rates) Rates {
+	if !r.Exceeds(other) || !other.Exceeds(r) || capacity.Tokens == 0 {
+		return r.Max(other)
+	} else if r.computeLoad(capacity).Cmp(other.computeLoad(capacity)) < 0 {
+		return other
+	}
+	return r
 }
 
 // String returns the rates with their units. It omits a rate of 0, unless both are.

@@ -101,12 +101,12 @@ func checkTransfers(published, next *catalog.Catalog, plan *catalog.Plan, capaci
 	for _, model := range next.Models {
 		for _, shard := range shards {
 			partition := Partition{model.ID, shard.ID}
-			mayUse, isPending := before[partition].Max(after[partition]), false
+			mayUse, isPending := before[partition].SelectLarger(after[partition], capacity[model.ID]), false
 			for _, decrease := range next.PendingDecreases {
 				switch {
 				case decrease.Model != model.ID || decrease.Shard != shard.ID:
 				case decrease.PlansVersion <= published.PlansVersion:
-					mayUse = mayUse.Max(decrease.Reserved)
+					mayUse = mayUse.SelectLarger(decrease.Reserved, capacity[model.ID])
 				case !before[partition].Exceeds(decrease.Reserved) && decrease.Until >= published.GetLeaseEnd(shard.ID):
 					isPending = true
 				}

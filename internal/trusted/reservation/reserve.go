@@ -95,22 +95,23 @@ func reservePlan(published, next *catalog.Catalog, models []catalog.Model, plan 
 		model        protocol.ModelID
 		isTokenFloor bool
 	}
+	getCapacity := func(model protocol.ModelID) catalog.Rates { return models[next.FindModelIndex(model)].GetCapacity() }
 	groups, floorSums := map[group][]*catalog.Contract{}, catalog.SumFloors(contracts)
 	for index := range contracts {
 		key := group{contracts[index].Model, contracts[index].IsTokenFloor()}
 		groups[key] = append(groups[key], &contracts[index])
 	}
 	for key, members := range groups {
-		backed := floorSums[key.model].ScaleToFit(models[next.FindModelIndex(key.model)].GetCapacity())
+		backed := floorSums[key.model].ScaleToFit(getCapacity(key.model))
 		apportion(members, floorSums[key.model].Get(members[0]), backed.Get(members[0]))
 	}
 	usable := sumReservations(next, contracts)
 	for partition, sum := range sumReservations(next, published.Plans.FindPlan(plan.From).Contracts) {
-		usable[partition] = usable[partition].Max(sum)
+		usable[partition] = usable[partition].SelectLarger(sum, getCapacity(partition.Model))
 	}
 	for _, decrease := range next.PendingDecreases {
 		partition := Partition{decrease.Model, decrease.Shard}
-		usable[partition] = usable[partition].Max(decrease.Reserved)
+		usable[partition] = usable[partition].SelectLarger(decrease.Reserved, getCapacity(partition.Model))
 	}
 	totals := catalog.ModelRates{}
 	for partition, sum := range usable {
@@ -118,7 +119,7 @@ func reservePlan(published, next *catalog.Catalog, models []catalog.Model, plan 
 	}
 	for index := range contracts {
 		contract := &contracts[index]
-		if !totals[contract.Model].Fits(models[next.FindModelIndex(contract.Model)].GetCapacity()) {
+		if !totals[contract.Model].Fits(getCapacity(contract.Model)) {
 			contract.SetReservedRate(min(contract.GetReservedRate(), plan.Contracts[index].GetReservedRate()))
 		}
 	}
