@@ -134,7 +134,7 @@ func TestGatewayThatStartsCutOffExportsItsCatalogAge(t *testing.T) {
 }
 
 func TestInFloorBodyAboveTheByteRateIsAssuredOrGetsAnExplicitError(t *testing.T) {
-	c := startClusterWithContract(t, "deadline_ms: 1000, floor_bytes_per_second: 1048576", 2)
+	c := startClusterWithContract(t, "deadline_ms: 1000, floor_bytes_per_second: 1048576", 2, 1)
 	// This memory covers the contract's floor_bytes_per_second, and three of the bodies.
 	c.restartGateway(t, "gateway-1", "--in-floor-bytes", "4000000", "--max-request-bytes", "1024")
 	t.Cleanup(func() { require.NoError(t, c.KillNode("worker-1")) })

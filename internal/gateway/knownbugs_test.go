@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,8 +15,8 @@ import (
 )
 
 // startClusterWithContract starts a cluster of one slot, in which hobby has a contract with floor_rps 40 and fields.
-func startClusterWithContract(t *testing.T, fields string, serviceTimeMS float64) *cluster {
-	c := startCluster(t, devcluster.Options{Guards: 1, Gateways: 1, Workers: 1, Slots: 1, CapacityRPS: 100,
+func startClusterWithContract(t *testing.T, fields string, serviceTimeMS float64, slotCount int) *cluster {
+	c := startCluster(t, devcluster.Options{Guards: 1, Gateways: 1, Workers: 1, Slots: slotCount, CapacityRPS: 100,
 		ServiceTimeMS: serviceTimeMS})
 	file := filepath.Join(t.TempDir(), "tenants.yaml")
 	tenants := `tenants: [{name: hobby, contracts: [{model: sim, floor_rps: 40, ` + fields + `}]}]`
@@ -28,7 +29,7 @@ func startClusterWithContract(t *testing.T, fields string, serviceTimeMS float64
 
 func TestAssuredRequestWithoutMaxTokensIsNeverPreempted(t *testing.T) {
 	const reason = "an assured request was preempted"
-	c := startClusterWithContract(t, "deadline_ms: 1000, max_request_tokens: 3", 8000)
+	c := startClusterWithContract(t, "deadline_ms: 1000, max_request_tokens: 3", 8000, 2)
 	const body = `{"model":"sim","stream":true,"messages":[{"role":"user","content":"a"}]}`
 	response, err := c.open(t.Context(), t, call{tenant: "hobby", body: body})
 	require.NoError(t, err)
@@ -39,7 +40,11 @@ func TestAssuredRequestWithoutMaxTokensIsNeverPreempted(t *testing.T) {
 		_, err = reader.ReadString('\n')
 		require.NoError(t, err)
 	}
-	c.sendOnce(t, call{body: formatChat(1, false)})
+	var requests sync.WaitGroup
+	for range 2 { // The other contract has one slot too, so its second request needs the stream's.
+		requests.Go(func() { c.sendOnce(t, call{body: formatChat(1, false)}) })
+	}
+	requests.Wait()
 	rest, err := io.ReadAll(reader)
 	require.NoError(t, err)
 	require.NotContains(t, string(rest), "preempted", reason)

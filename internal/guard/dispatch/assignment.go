@@ -160,7 +160,7 @@ func (w *worker) addAssuredBudgets(now protocol.Time, job *Job, placement *Place
 	p, deadline, usualWait := w.pool, job.flow.deadline, placement.MaxWait
 	age := max(getSecondsBetween(job.Arrival, now), 0)
 	if job.rank == rankBorrowed {
-		placement.MinRunTime = toDuration(minRunFraction * deadline)
+		placement.MinRunTime, placement.IsBurst = toDuration(minRunFraction*deadline), job.isBurst
 	}
 	if job.Features.Stream {
 		placement.TokenInterval = job.flow.tokenInterval
@@ -178,6 +178,8 @@ func (w *worker) addAssuredBudgets(now protocol.Time, job *Job, placement *Place
 	delay := w.getPreemptionDelay(now, job, age)
 	if w.isWaitUnbounded(job) {
 		placement.MaxWait, delay = toDuration(max(deadline/8, p.overhead)), min(delay, deadline/16)
+	} else if job.isTimely && job.rejectionCount == 0 && !w.nonPreemptive && w.slots < int32(w.declaredSlots) {
+		placement.MaxWait = toDuration(deadline / 16) // If it has found nothing to preempt, other shards have the slots.
 	}
 	if w.cancelDelay >= 0 && (!w.isCancelTooSlow() || w.cancelDelay <= deadline/cancelDeadlineDivisor) {
 		placement.Preempt, placement.PreemptsBorrowed = true, job.mayPreemptBorrowed
@@ -211,9 +213,15 @@ func (w *worker) getPreemptionDelay(now protocol.Time, job *Job, age float64) fl
 		return 0 // No job here is about to end.
 	case !job.isTimely:
 		return deadline
-	default:
-		return max(p.getSlack(deadline)-w.cancelDelay-age, 0)
 	}
+	slack := p.getSlack(deadline)
+	if job.bound > 0 {
+		// The slack assumes that the job needs two thirds of the deadline, which its MaxTokens may rule out.
+		const predictionError = 1.25
+		longest := job.bound * w.getSlowdown() * predictionError * max(p.cost.tailFactor, float64(job.flow.noise.tailFactor))
+		slack += min(max(minRunFraction*deadline-longest, 0), 2*p.overhead)
+	}
+	return max(slack-w.cancelDelay-age, 0)
 }
 
 // isWaitUnbounded reports whether a timely job may find no job to preempt on w, and so should leave it

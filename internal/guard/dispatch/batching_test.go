@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 const minTokenRate = 30
@@ -102,4 +104,26 @@ func TestBatchingServersKeepFirstTokensAndTokenRatesUnderAFlood(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Best-effort streams fill every batch, which makes each step of a unary request two to three times as long.
+func TestUnaryRequestsOnBatchingServersMeetTheirDeadlines(t *testing.T) {
+	load := batchingLoads["chats"]
+	load.deadline = 3 * time.Second
+	s := newBatchingScenario(load, 10)
+	s.tenants[0].isStream = false
+	var covered, late int
+	c := s.run()
+	for _, r := range c.requests {
+		if r.Conforming && r.closed && r.healthyService <= load.deadline*2/3 {
+			covered++
+			if r.closedAt.Sub(r.Arrival) > load.deadline {
+				late++
+			}
+		}
+	}
+	require.Less(t, 50*late, covered, "prompts must leave them time")
+	knownbug.ExpectFailure(t, "late unary requests", func(t *testing.T) {
+		assert.LessOrEqual(t, 1000*late, covered, "late unary requests")
+	})
 }

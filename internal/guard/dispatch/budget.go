@@ -75,13 +75,14 @@ func (f *flow) grantBudget(now protocol.Time, job *Job) bool {
 	}
 	f.chargeDebt(now)
 	limit := p.getSpareSlots() + max(unused, 0)
-	job.mayPreemptBorrowed = false
+	job.mayPreemptBorrowed, job.isBurst = false, false
 	if f.debt < f.getDebtLimit() {
 		// A job in transit holds no slot.
 		allowance := int32(float64(f.concurrency)*min(p.overlap, 1) + f.getStrandedSlots())
-		excess := f.countAssuredSlots() - f.concurrency - allowance
+		excess := f.countAssuredSlots() - max(f.concurrency, 1) - allowance
 		job.mayPreemptBorrowed = job.isTimely &&
 			(excess < 0 || excess < max(f.burst, 1) && int64(p.countAssuredSlots()) < p.slotCount)
+		job.isBurst = job.mayPreemptBorrowed && excess+job.slotCount > 0
 		limit += allowance
 	}
 	return job.mayPreemptBorrowed || p.counts[rankBorrowed]+p.counts[rankOverdue]+job.slotCount <= limit ||

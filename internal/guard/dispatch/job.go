@@ -29,8 +29,8 @@ type Job struct {
 	rank rank
 	// isTimely is set for a conforming job that can still meet its deadline.
 	isTimely bool
-	// mayPreemptBorrowed is protocol.Assignment.PreemptsBorrowed, and isExclusive its IsExclusive.
-	mayPreemptBorrowed, isExclusive bool
+	// mayPreemptBorrowed is protocol.Assignment.PreemptsBorrowed, and the others have its names.
+	mayPreemptBorrowed, isExclusive, isBurst bool
 	// isShort says that the job's stated size lets an assured job wait for its end.
 	isShort bool
 	// isLong says that the job should hold its slots for many times the model's nominal execution time.
@@ -118,7 +118,7 @@ type Placement struct {
 	Worker                                 protocol.WorkerID
 	Priority                               protocol.Priority
 	Preempt, PreemptsBorrowed, RejectEarly bool
-	IsExclusive, IsLight                   bool
+	IsExclusive, IsLight, IsBurst          bool
 	ExcessTenant                           protocol.TenantID
 	MaxSlots, UnreservedSlots              uint32
 	PreemptAfter, MaxWait                  time.Duration
@@ -138,6 +138,7 @@ func (p *Placement) ToAssignment(id, watermark protocol.AssignmentID, timeout ti
 		IsExclusive:      p.IsExclusive,
 		IsLight:          p.IsLight,
 		ExcessTenant:     p.ExcessTenant,
+		IsBurst:          p.IsBurst,
 		MaxSlots:         p.MaxSlots,
 		UnreservedSlots:  p.UnreservedSlots,
 		PreemptAfter:     p.PreemptAfter,

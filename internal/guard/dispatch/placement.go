@@ -312,7 +312,7 @@ func (w *worker) getLoad(job *Job, tier setMask) float32 {
 	case tier == setOtherShard:
 		return float32(w.counts[rankProtected]+w.counts[rankBorrowed]) / float32(w.declaredSlots)
 	case job.rank != rankBestEffort && tier&(setFree|setPinnable) == 0:
-		load -= w.counts[rankBestEffort]
+		load += w.unboundedCount - w.counts[rankBestEffort]
 	}
 	// A job of many sequences needs room on one worker, and nothing takes it back from a protected job.
 	if w == w.pool.wideWorker && job.rank == rankProtected && (job.bound == 0 || job.bound > job.flow.deadline) &&

@@ -44,7 +44,7 @@ type worker struct {
 	capacityRPS, capacityTokens uint32
 	// recentGateways are the last two distinct gateways whose jobs completed here.
 	recentGateways [2]protocol.Incarnation
-	_              [24]byte
+	_              [16]byte
 }
 
 // workerLoad has the fields that the choice of a worker and each assignment read.
@@ -65,6 +65,8 @@ type workerLoad struct {
 	pinned, unreserved int32
 	// longCount and deferredCount are the slots of the jobs with isLong and with isDeferred.
 	longCount, deferredCount int32
+	// unboundedCount is the slots of the assured jobs that may outlast their deadline.
+	unboundedCount int32
 	// promptExcess is the slots that get no large best-effort prompt, because it would wait too long.
 	promptExcess float32
 	// addressRange has the workers with the same address.
@@ -250,6 +252,9 @@ func (p *pool) countJob(now protocol.Time, job *Job, sign int32) {
 		}
 	} else {
 		f.chargeDebt(now)
+		if job.isLong || job.Features.Size.MaxTokens == 0 {
+			w.unboundedCount += delta
+		}
 		if job.assignedAt == 0 {
 			f.restoredSlots += delta
 		}

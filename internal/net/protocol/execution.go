@@ -43,6 +43,8 @@ type Assignment struct {
 	RejectEarly bool
 	// IsExclusive gives the job all the worker's slots, because its prompt would delay any other job.
 	IsExclusive bool
+	// IsBurst marks a borrowed job in another contract's idle slot; see MinRunTime.
+	IsBurst bool
 	// IsLight marks the best-effort job of a tenant far below its fair share, which is preempted after the others.
 	IsLight bool
 	// MaxSlots, unless 0, limits the slots of a job of several sequences. It is for a worker with a UnaryTokenTime,
@@ -57,8 +59,8 @@ type Assignment struct {
 	MaxWait time.Duration
 	// Deadline is the contract's if the job conforms and can still meet it, and otherwise 0. Such a job goes first.
 	Deadline time.Duration
-	// MinRunTime is how long a job of PriorityBorrowed keeps its slots. Until then, only a job of PriorityConforming
-	// that would otherwise miss its Deadline can preempt it.
+	// MinRunTime is how long a job of PriorityBorrowed keeps its slots. Only one with IsBurst yields earlier,
+	// to a job of PriorityConforming that would otherwise miss its Deadline.
 	MinRunTime time.Duration
 	// TokenInterval, unless 0, is the longest mean time between the tokens of this assured stream.
 	TokenInterval time.Duration
@@ -77,7 +79,7 @@ func (a *Assignment) Code(c *codec.Coder) {
 	codec.Uint(c, &a.Priority)
 	hasRareFields := a.MaxSlots|a.UnreservedSlots != 0 || a.ExcessTenant != 0 ||
 		a.MinRunTime|a.TokenInterval|a.MaxPromptDelay != 0
-	codec.Flags(c, &a.Preempt, &a.PreemptsBorrowed, &a.RejectEarly, &a.IsExclusive, &a.IsLight, &hasRareFields)
+	codec.Flags(c, &a.Preempt, &a.PreemptsBorrowed, &a.RejectEarly, &a.IsExclusive, &a.IsLight, &a.IsBurst, &hasRareFields)
 	if hasRareFields {
 		codec.Uint(c, &a.ExcessTenant)
 		codec.Uint(c, &a.MaxSlots)

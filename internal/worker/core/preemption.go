@@ -20,8 +20,8 @@ func (j *Job) mayYieldTo(now protocol.Time, waiting *protocol.Assignment, arriva
 	case j.Assignment.Priority == protocol.PriorityBestEffort:
 		return true
 	default:
-		return waiting.PreemptsBorrowed &&
-			now >= min(j.start.Add(j.Assignment.MinRunTime), arrival.Add(j.Worker.getMaxBorrowedWait(waiting)))
+		return waiting.PreemptsBorrowed && (now >= j.start.Add(j.Assignment.MinRunTime) ||
+			j.Assignment.IsBurst && now >= arrival.Add(j.Worker.getMaxBorrowedWait(waiting)))
 	}
 }
 

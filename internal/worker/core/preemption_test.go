@@ -37,7 +37,9 @@ func TestBorrowedJobKeepsItsSlotForItsMinRunTime(t *testing.T) {
 		"its own contract's deadline": {[]option{withDeadline(time.Second), withTenant(7)}, time.Second},
 	} {
 		f := newFixture(core.NewDefaultLimits(), 1, 0)
-		f.sendDispatch(1, borrowed, withTenant(7), func(d *protocol.Dispatch) { d.Assignment.MinRunTime = time.Second })
+		f.sendDispatch(1, borrowed, withTenant(7), func(d *protocol.Dispatch) {
+			d.Assignment.MinRunTime, d.Assignment.IsBurst = time.Second, true
+		})
 		f.sendDispatch(2, append(test.waiting, withPreemption(0))...)
 		f.advanceTime(test.preemptedAt - time.Millisecond)
 		assert.Empty(t, f.cancelled, name)

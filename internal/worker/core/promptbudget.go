@@ -16,6 +16,7 @@ import (
 //     Deadline / promptWaitDivisor to end, and is then preempted if it is best-effort.
 //   - Token rate: a stream with a TokenInterval has a credit, which is the time by which it is ahead of that rate.
 //     A prompt starts when every credit covers it. A best-effort one is preempted if a credit runs out.
+//   - A unary job needs all its tokens by its Deadline, so prompts without one may take only that part of it in all.
 //
 // The estimate of a prompt's time only decides when it starts. The measurements are in journal/prompt-budgets.md.
 const (
@@ -81,7 +82,14 @@ func (q *promptQueue) predict(job *Job) time.Duration {
 	return q.times.predict(job.Size.GetPrefillTokens())
 }
 
-func (q *promptQueue) add(now protocol.Time, job *Job) {
+// addPrompt is called as job starts.
+func (w *Worker) addPrompt(now protocol.Time, job *Job) {
+	q := &w.prompts
+	for other := range w.iterateRunningAssuredJobs {
+		if other != job {
+			other.promptDelay += q.predict(job)
+		}
+	}
 	if len(q.jobs) == 0 {
 		q.firstStart = now
 	}
@@ -153,6 +161,10 @@ func (w *Worker) fitsPromptBudgets(now protocol.Time, job *Job) bool {
 		return false
 	}
 	for other := range w.iterateRunningAssuredJobs {
+		if limit := other.Assignment.Deadline; assignment.Deadline == 0 && !other.Stream && now.Sub(other.arrival) < limit &&
+			other.promptDelay+duration > limit/promptWaitDivisor {
+			return false
+		}
 		credit, isLimited := w.getCredit(now, other, job)
 		if other.hasToken {
 			credit -= backlog

@@ -82,7 +82,7 @@ func (h *Host) startJob(now protocol.Time, job *Job, body []byte) {
 	worker.startCount++
 	worker.recordPromptDelays(now, job)
 	if worker.hasBudgetedPrompt(job) {
-		worker.prompts.add(now, job)
+		worker.addPrompt(now, job)
 	}
 	h.Counters.Started++
 	h.timers.Schedule(&job.timer, job.deadline)
