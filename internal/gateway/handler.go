@@ -344,6 +344,7 @@ func (x *exchange) submitInference() *apiError {
 	x.Attempt.Size = summary.size
 	x.Attempt.MaxInputTokens = summary.maxInputTokens
 	x.Attempt.IsBatch = summary.isBatch
+	x.setPrefixHashes(&summary)
 	x.Attempt.BodyHash = xxh3.Hash(x.Body) + uint64(x.Endpoint)
 	x.Trace = readTraceContext(header)
 	x.OverBudget = x.inFloor && !x.hasBestEffortRoom()

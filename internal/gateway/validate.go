@@ -71,7 +71,7 @@ var (
 	}
 )
 
-// bodySummary is what the gateway reads from a body. model aliases the body.
+// bodySummary is what the gateway reads from a body. Its strings alias the body.
 type bodySummary struct {
 	model  string
 	stream bool
@@ -80,6 +80,8 @@ type bodySummary struct {
 	maxInputTokens uint32
 	// isBatch is protocol.Attempt.IsBatch.
 	isBatch bool
+	// prompt is the JSON of the endpoint's required field, and promptCacheKey that of a string, or "".
+	prompt, promptCacheKey string
 }
 
 // bodyFields has the interpreted fields of a body.
@@ -91,6 +93,8 @@ type bodyFields struct {
 	earlierReasoningTokens int
 	// multibyteTokens are not a part of promptTokens.
 	multibyteTokens int
+	// promptCacheKey only guides placement, so any other spelling or type is left to the model server.
+	promptCacheKey string
 }
 
 // estimateParsingCost returns the cost of the structure of body, in bytes of plain text. It does not parse.
@@ -121,6 +125,7 @@ func summarizeBody(body []byte, endpoint protocol.Endpoint) (summary bodySummary
 	summary.model = gjson.Parse(fields.values[fieldModel]).Str
 	stream, prompt := fields.values[fieldStream], fields.values[required]
 	summary.stream = stream == "true"
+	summary.prompt, summary.promptCacheKey = prompt, fields.promptCacheKey
 	switch isArray := strings.HasPrefix(prompt, "["); {
 	case summary.model == "":
 		return summary, newInvalidRequest("model", `the field "model" must be a non-empty string`)
@@ -191,6 +196,9 @@ func (f *bodyFields) read(text string, promptField int) *apiError {
 			f.promptTokens += cursor.countTokens(contentText)
 		}
 		if index < 0 {
+			if key == "prompt_cache_key" && text[start] == '"' && cursor.Offset-start > len(`""`) {
+				f.promptCacheKey = text[start:cursor.Offset]
+			}
 			continue
 		}
 		if name := fieldNames[index]; isEscaped || key != name {

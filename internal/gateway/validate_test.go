@@ -55,6 +55,8 @@ func TestBodySummary(t *testing.T) {
 				Sequences: 2},
 			0,
 			false,
+			body[len(`{"messages":`):strings.Index(body, ",\r\n")],
+			"",
 		},
 		summary,
 	)

@@ -44,8 +44,8 @@ func (a *assignedJobs) assignJob(now protocol.Time, job *Job, w *worker) Placeme
 	}
 	job.assignedAt = now
 	w.scheduleLinkTrial(now, job.Gateway)
-	if job.hasLargePrompt() {
-		w.recordLargePrompt(now, job)
+	if cachedFraction := w.recordPrefixes(job); job.hasLargePrompt() {
+		w.recordLargePrompt(now, job, job.getPromptTime(1-cachedFraction))
 	}
 	if w.trialSets != 0 {
 		w.scheduleTrial(now, max(2*w.trialInterval, minTrialInterval))
@@ -86,6 +86,9 @@ func (a *assignedJobs) addJob(now protocol.Time, job *Job, w *worker, minRunEnd 
 func (a *assignedJobs) releaseSlot(now protocol.Time, job *Job, outcome *protocol.Outcome) {
 	w := job.worker
 	w.stopTimer(job)
+	if outcome.NeverStarted {
+		w.undoPrefixes(job)
+	}
 	if job.waitsForPrompts() && job.assignedAt != 0 {
 		wait := outcome.WorkerQueue
 		if outcome.NeverStarted {

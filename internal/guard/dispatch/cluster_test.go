@@ -28,6 +28,7 @@ type request struct {
 	assignment                 protocol.AssignmentID
 	start                      protocol.Time // on the worker, or 0
 	promptTokens, outputTokens uint32
+	blocks                     []uint32 // of its turn
 	// healthyService is the simulator's time for the request without faults, or 0 if it has not ended.
 	healthyService, healthyFirstToken time.Duration
 	closed                            bool
@@ -214,7 +215,13 @@ func (c *cluster) count(arrival protocol.Time, counter *int) {
 func (c *cluster) submitRequest(t *tenantState) {
 	c.count(c.Now, &t.offered)
 	gateway := t.random.IntN(c.gateways)
-	prompt, output := t.size(t.random)
+	var drawn turn
+	if t.drawTurn != nil {
+		drawn = t.drawTurn(t.random)
+	} else {
+		drawn.PromptTokens, drawn.OutputTokens = t.size(t.random)
+	}
+	prompt, output := drawn.PromptTokens, drawn.OutputTokens
 	class, conforming := t.classify(c.Now)
 	if class == protocol.BestEffort && c.Now < t.shedUntil[gateway] {
 		c.count(c.Now, &t.shed)
@@ -227,6 +234,10 @@ func (c *cluster) submitRequest(t *tenantState) {
 				Size: protocol.RequestSize{BodyBytes: 4 * prompt, PromptTokens: prompt, MaxTokens: output}}},
 	}
 	r.promptTokens, r.outputTokens, r.Features.Stream = prompt, output, t.isStream
+	r.blocks = drawn.Blocks
+	if !c.omitsPrefixHashes {
+		r.Prefixes = drawn.getPrefixHashes()
+	}
 	r.Features.Size.PromptTokens = cmp.Or(t.statedPromptTokens, prompt)
 	if t.sequences > 1 {
 		r.Features.Size.Sequences, r.Features.Size.MaxTokens = t.sequences, output*t.sequences
@@ -299,12 +310,15 @@ func (c *cluster) dispatchRequest(r *request, placement Placement) {
 	})
 }
 
-// buildBody gives a batching server a prompt of r.promptTokens that it has not cached.
+// buildBody gives a batching server a prompt of r.promptTokens of which it can have cached only r.blocks.
 func (c *cluster) buildBody(r *request) []byte {
 	var prompt string
 	if c.simulator.Batching.Profile != "" {
-		prompt = fmt.Sprintf(`,"ignore_eos":true,"messages":[{"role":"user","content":"%05x %s"}]`,
-			r.Index, strings.Repeat("a ", int(r.promptTokens-1)))
+		text := fmt.Sprintf("%05x %s", r.Index, strings.Repeat("a ", int(r.promptTokens-1)))
+		if r.blocks != nil {
+			text = buildBlockText(r.blocks, int(r.promptTokens))
+		}
+		prompt = fmt.Sprintf(`,"ignore_eos":true,"messages":[{"role":"user","content":"%s"}]`, text)
 	}
 	return fmt.Appendf(nil, `{"max_tokens":%d,"n":%d%s}`, r.outputTokens, r.Features.Size.GetSequences(), prompt)
 }

@@ -228,7 +228,12 @@ func (w *worker) recordSpeed(now protocol.Time, job *Job, sample float64) {
 // isTooSlowFor reports whether w makes no progress, says that it is slow, or
 // lags its peers enough to endanger the deadline of a conforming job.
 func (w *worker) isTooSlowFor(job *Job) bool {
-	return w.isStalled || w.reportedSlowUntil != 0 || w.logRatio-w.pool.reference > laggingLogRatio &&
+	return w.reportedSlowUntil != 0 || w.isLaggingFor(job)
+}
+
+// isLaggingFor is the part of isTooSlowFor that has no known end.
+func (w *worker) isLaggingFor(job *Job) bool {
+	return w.isStalled || w.logRatio-w.pool.reference > laggingLogRatio &&
 		(job.expected == 0 || job.expected*w.getSlowdown()*w.pool.cost.tailFactor > job.flow.deadline/2)
 }
 

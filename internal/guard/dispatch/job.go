@@ -20,6 +20,8 @@ type Job struct {
 	MaxInputTokens uint32
 	// IsBatch is that of the protocol.Attempt.
 	IsBatch bool
+	// Prefixes is that of the protocol.Attempt, or zero for a job of a former leader.
+	Prefixes protocol.PrefixHashes
 
 	flow   *flow
 	subset *subset // nil if the job may use any worker
@@ -59,7 +61,9 @@ type Job struct {
 	isSlowIfRejected bool
 	timerIndex       uint8
 	assignedAtStart  uint32
-	assignedAt       protocol.Time // 0 if restored
+	// previousWorkers are those that the prefixIndex had for Prefixes.
+	previousWorkers [protocol.MaxPrefixHashes]protocol.WorkerID
+	assignedAt      protocol.Time // 0 if restored
 	// dueAt is that of the job's jobTimer, at timerIndex, or 0. Another job may have replaced that timer.
 	dueAt protocol.Time
 	// startsBy is when the worker rejects the job if it still waits, or 0 if it was restored.

@@ -124,6 +124,12 @@ func (s *workerSelector) searchTiers(now protocol.Time, job *Job) (*worker, prot
 			getSecondsBetween(job.Arrival, now) < p.getSlack(job.flow.deadline):
 			continue
 		}
+		if w := s.findPrefixWorker(now, job, tier); w != nil {
+			if proposed, override := s.checkProposedWorkers(job, tier); proposed == nil || proposed == w {
+				return w, override
+			}
+			return w, protocol.OverridePrefixCache
+		}
 		w, override := s.chooseWorker(now, job, tier)
 		if w == nil || tier == setAssuredTrial && w.shouldWaitForSmallerTrial(now, job) {
 			continue
@@ -142,8 +148,8 @@ func (s *workerSelector) searchTiers(now protocol.Time, job *Job) (*worker, prot
 	return lagging, s.getOverride(job)
 }
 
-// chooseWorker returns an eligible worker of tier, which is not empty, or nil. Each source of candidates, such as the
-// learner, is asked here. The tier has already settled the job's rights, so no source can break a promise.
+// chooseWorker returns an eligible worker of tier, which is not empty, or nil. The tier has already settled the job's
+// rights, so neither a proposal nor a cached prefix can break a promise.
 func (s *workerSelector) chooseWorker(now protocol.Time, job *Job, tier setMask) (*worker, protocol.Override) {
 	p := job.flow.pool
 	w, override := s.checkProposedWorkers(job, tier)

@@ -44,7 +44,9 @@ type worker struct {
 	capacityRPS, capacityTokens uint32
 	// recentGateways are the last two distinct gateways whose jobs completed here.
 	recentGateways [2]protocol.Incarnation
-	_              [16]byte
+	// promptsEndAt is when it should have read the large prompts that it has got.
+	promptsEndAt protocol.Time
+	_            [8]byte
 }
 
 // workerLoad has the fields that the choice of a worker and each assignment read.
@@ -107,6 +109,7 @@ type pool struct {
 	bestEffortAssignedAt protocol.Time
 	// largePromptAt is the last assignment of a job with hasLargePrompt.
 	largePromptAt protocol.Time
+	prefixes      prefixIndex
 
 	flowsByTenant idTable[protocol.TenantID, flow]
 	flows         []*flow

@@ -29,11 +29,11 @@ func (j *Job) waitsForPrompts() bool {
 }
 
 // recordLargePrompt steers timely jobs away from w while it should be reading an assured prompt.
-func (w *worker) recordLargePrompt(now protocol.Time, job *Job) {
+func (w *worker) recordLargePrompt(now protocol.Time, job *Job, promptTime time.Duration) {
 	w.pool.largePromptAt = now
+	w.promptsEndAt = max(w.promptsEndAt, now).Add(promptTime)
 	if job.rank != rankBestEffort {
-		tokenCount := job.Features.Size.GetPrefillTokens()
-		w.reportedSlowUntil = max(w.reportedSlowUntil, now).Add(typicalPromptTokenTime * time.Duration(tokenCount))
+		w.reportedSlowUntil = max(w.reportedSlowUntil, now).Add(promptTime)
 	}
 }
 

@@ -71,8 +71,10 @@ type tenantSpec struct {
 	// modulate, if set, scales rate by a factor in [0, 1].
 	modulate func(elapsed time.Duration) float64
 	// burstSize requests arrive within 1 ms at the start of every second.
-	burstSize      int
-	size           sizeFunc
+	burstSize int
+	size      sizeFunc
+	// drawTurn, if set, replaces size.
+	drawTurn       func(*rand.Rand) turn
 	omitsMaxTokens bool
 	isStream       bool
 	// statedTokens, unless 0, is the MaxTokens that every request states, whatever it generates.
@@ -102,6 +104,7 @@ type scenario struct {
 	tenants                     []tenantSpec
 	newLearner                  func(*cluster) learner
 	actions                     []action
+	omitsPrefixHashes           bool
 	// changeCatalog, unless nil, adjusts the first catalog.
 	changeCatalog        func(*catalog.Catalog)
 	measureFrom, runTime time.Duration

@@ -114,7 +114,8 @@ func (s *Scheduler) Submit(now protocol.Time, job *Job) SubmitResult {
 		(hasIdleSlots || result.Override == protocol.OverrideUnknownWorker) {
 		s.monitor.record(
 			signalPlacement,
-			result.Override != protocol.OverrideNone && result.Override != protocol.OverrideWorkerRisk,
+			result.Override != protocol.OverrideNone && result.Override != protocol.OverrideWorkerRisk &&
+				result.Override != protocol.OverridePrefixCache,
 		)
 	}
 	if job.Class != protocol.Assured {

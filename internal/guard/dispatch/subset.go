@@ -35,6 +35,9 @@ type subset struct {
 	// last is the worker that got the gateway's latest job, at lastAt.
 	last   *worker
 	lastAt protocol.Time
+	// outsideAddresses has the worker.addressHash of each worker that tryConnect has added since outsideSince.
+	outsideAddresses map[uint64]bool
+	outsideSince     protocol.Time
 }
 
 // countGatewayJob adds a job to its gateway's load, and returns the subset that binds the job, or nil.

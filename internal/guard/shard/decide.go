@@ -239,6 +239,7 @@ func (d *decider) submitJob(
 	job.Features = newFeatures(attempt.Tenant, attempt.Model, attempt.Size, attempt.Stream, contract)
 	job.MaxInputTokens = attempt.MaxInputTokens
 	job.IsBatch = attempt.IsBatch
+	job.Prefixes = attempt.Prefixes
 	job.Class = decision.Class
 	job.Conforming = decision.Conforming
 	job.Arrival = attempt.Arrival

@@ -69,11 +69,13 @@ const (
 	OverrideOutsideSubset          // no proposed worker is among those to which the gateway connects
 	OverrideWorkerRisk             // another worker is far less likely to make a conforming request late
 	OverrideRateLimit              // the tenant had reached a limit
+	OverridePrefixCache            // another worker probably has the start of the prompt in its cache
 	OverrideCount                  // the count of reasons
 )
 
 var overrideNames = [OverrideCount]string{"", "in_floor", "wrong_class", "no_capacity", "idle_slots", "unknown_worker",
-	"worker_full", "worker_slow", "fallback", "request_id", "fair_share", "outside_subset", "worker_risk", "rate_limit"}
+	"worker_full", "worker_slow", "fallback", "request_id", "fair_share", "outside_subset", "worker_risk", "rate_limit",
+	"prefix_cache"}
 
 // String returns the public name of the reason.
 func (o Override) String() string { return getName(overrideNames[:], uint8(o)) }

@@ -149,6 +149,8 @@ type Attempt struct {
 	// MaxInputTokens is RequestSize.GetPrefillTokens of the longest input of an embeddings request, and at least 1.
 	// It is 0 for any other request. The log does not keep it.
 	MaxInputTokens uint32
+	// Prefixes is zero for a short prompt. Neither the log nor a learner gets it.
+	Prefixes PrefixHashes
 	// Adapter is the listed model that Model's workers serve, or 0 for their own.
 	Adapter ModelID
 	// IsBatch marks an embeddings request with more than one input. The log does not keep it.
@@ -179,8 +181,14 @@ func (a *Attempt) Code(c *codec.Coder) {
 	hasRedirect := !a.Redirect.IsZero()
 	hasInputs := a.MaxInputTokens != 0
 	hasAdapter := a.Adapter != 0
+	hasPrefixes := a.Prefixes.Level != 0
 	codec.Flags(c, &a.Stream, &a.GeneratedID, &a.Resent, &hasRedirect, &hasInputs, &a.IsBatch, &a.OpaqueID, &hasAdapter,
-		&a.IsMetered)
+		&a.IsMetered, &hasPrefixes)
+	if hasPrefixes {
+		a.Prefixes.Code(c)
+	} else if c.IsDecoding() {
+		a.Prefixes = PrefixHashes{}
+	}
 	codec.OptionalUint(c, hasAdapter, &a.Adapter)
 	if hasInputs {
 		codec.Uint(c, &a.MaxInputTokens)
