@@ -46,6 +46,8 @@ type terms struct {
 type budgets struct {
 	// reserve is the sum of the concurrencies, and shardReserve this shard's part.
 	reserve, shardReserve int32
+	// otherShardShare is the slot shares of the other shards' contracts, which this shard assumes to be in use.
+	otherShardShare int32
 	// minNormalSlots is the declared slots that the floors need, and that stay out of stateSlow.
 	minNormalSlots int32
 	// minDeadline is 0 without contracts.
@@ -81,7 +83,7 @@ func (f *flow) grantBudget(now protocol.Time, job *Job) bool {
 		allowance := int32(float64(f.concurrency)*min(p.overlap, 1) + f.getStrandedSlots())
 		excess := f.countAssuredSlots() - max(f.concurrency, 1) - allowance
 		job.mayPreemptBorrowed = job.isTimely &&
-			(excess < 0 || excess < max(f.burst, 1) && int64(p.countAssuredSlots()) < p.slotCount)
+			(excess < 0 || excess < max(f.burst, 1) && int64(p.countAssuredSlots()+p.otherShardShare) < p.slotCount)
 		job.isBurst = job.mayPreemptBorrowed && excess+job.slotCount > 0
 		limit += allowance
 	}
@@ -169,7 +171,7 @@ func (v *inventory) addContracts(p *pool, contracts []catalog.Contract) {
 	budget := catalog.NewSlotBudget(&catalog.Model{
 		ID: p.model, LiveSlots: uint64(p.slotCount), LiveCapacityRPS: p.capacityRPS, LiveCapacityTokens: p.capacityTokens,
 	}, contracts)
-	var shareSum, reserve, shardReserve float64
+	var shareSum, shardShare, reserve, shardReserve float64
 	for index := range contracts {
 		contract := &contracts[index]
 		share, deadline := budget.GetShare(contract), max(contract.Deadline, time.Millisecond).Seconds()
@@ -181,7 +183,7 @@ func (v *inventory) addContracts(p *pool, contracts []catalog.Contract) {
 			continue
 		}
 		if v.catalog.HasOwner(tenant, v.shard, catalog.OwnerSealing) {
-			shardReserve += budget.GetReserve(contract)
+			shardShare, shardReserve = shardShare+share, shardReserve+budget.GetReserve(contract)
 		}
 		f := v.getFlow(&protocol.Features{Tenant: contract.Tenant, Model: contract.Model})
 		if f.deadline == 0 {
@@ -201,6 +203,7 @@ func (v *inventory) addContracts(p *pool, contracts []catalog.Contract) {
 	}
 	roundUp := func(slots float64) int32 { return int32(math.Ceil(min(slots, math.MaxInt32/2) - minDivisorSeconds)) }
 	p.reserve, p.shardReserve = max(p.reserve, roundUp(reserve)), max(p.shardReserve, roundUp(shardReserve))
+	p.otherShardShare = max(p.otherShardShare, int32(shareSum-shardShare))
 	p.minNormalSlots = max(p.minNormalSlots, roundUp(shareSum+max(shareSum/4, stepDeviations*math.Sqrt(shareSum))))
 }
 
