@@ -33,8 +33,8 @@ const pausedWeight = -1
 // On /endless, output follows until the client leaves. /pending never answers, and counts in pendingCount until then.
 // /connection answers with the address of HAProxy's connection, once the request body has ended.
 // /truncated closes the connection within a chunked body.
-// It returns its address, and the rest of a server line with checks.
-func startGatewayStub(t *testing.T, name string, weight, pendingCount *atomic.Int64) (address, checkedServer string) {
+// It returns the rest of a server line.
+func startGatewayStub(t *testing.T, name string, weight, pendingCount *atomic.Int64) string {
 	operations := ops.New()
 	operations.SetReadiness(func() error { return nil })
 	operations.SetWeight(func() int {
@@ -75,7 +75,7 @@ func startGatewayStub(t *testing.T, name string, weight, pendingCount *atomic.In
 	api.Config.Protocols.SetHTTP1(true)
 	api.Start()
 	t.Cleanup(api.Close)
-	return api.Listener.Addr().String(), fmt.Sprintf(
+	return fmt.Sprintf(
 		"%s port %d agent-port %[2]d",
 		api.Listener.Addr(),
 		operationsServer.Listener.Addr().(*net.TCPAddr).Port,
@@ -90,14 +90,12 @@ func startHAProxy(t *testing.T, firstWeight, secondWeight, pendingCount *atomic.
 	listenerFile, err := listener.(*net.TCPListener).File()
 	require.NoError(t, err)
 	require.NoError(t, listener.Close())
-	firstAddress, firstServer := startGatewayStub(t, "first", firstWeight, pendingCount)
-	secondAddress, secondServer := startGatewayStub(t, "second", secondWeight, pendingCount)
+	firstServer := startGatewayStub(t, "first", firstWeight, pendingCount)
+	secondServer := startGatewayStub(t, "second", secondWeight, pendingCount)
 	config := strings.NewReplacer(
 		"bind :8000", "bind fd@3",
 		"gateway-1.internal:8080 port 9100 agent-port 9100", firstServer,
 		"gateway-2.internal:8080 port 9100 agent-port 9100", secondServer,
-		"gateway-1.internal:8080", firstAddress,
-		"gateway-2.internal:8080", secondAddress,
 	).Replace(deploy.HAProxyConfig)
 	path := filepath.Join(t.TempDir(), "haproxy.cfg")
 	// Each thread has its own connections to the gateways.

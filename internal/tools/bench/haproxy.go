@@ -37,7 +37,7 @@ func buildHAProxyConfig(gateways []clusterfile.Node, balancer scenario.Balancer)
 		case strings.HasPrefix(directive, "bind "):
 			config.WriteString("    bind fd@3\n")
 		case strings.HasPrefix(directive, "server gateway-1 "):
-			if err := writeServerLines(&config, gateways, strings.Contains(directive, "agent-port")); err != nil {
+			if err := writeServerLines(&config, gateways); err != nil {
 				return "", err
 			}
 		case strings.HasPrefix(directive, "server "):
@@ -49,17 +49,13 @@ func buildHAProxyConfig(gateways []clusterfile.Node, balancer scenario.Balancer)
 	return config.String(), nil
 }
 
-func writeServerLines(config *strings.Builder, gateways []clusterfile.Node, hasChecks bool) error {
+func writeServerLines(config *strings.Builder, gateways []clusterfile.Node) error {
 	for _, gateway := range gateways {
 		ops, err := url.Parse(gateway.OpsURL)
 		if err != nil {
 			return fmt.Errorf("ops_url of %s: %w", gateway.Name, err)
 		}
-		fmt.Fprintf(config, "    server %s %s", gateway.Name, gateway.Address)
-		if hasChecks {
-			fmt.Fprintf(config, " port %s agent-port %[1]s", ops.Port())
-		}
-		config.WriteString("\n")
+		fmt.Fprintf(config, "    server %s %s port %s agent-port %[3]s\n", gateway.Name, gateway.Address, ops.Port())
 	}
 	return nil
 }
