@@ -64,7 +64,7 @@ On 32 cores, with phases of 8 to 12 s:
 | The same with 6 to 26% steal in addition, two runs of variants | Collapsed, with over 1,000 missed floors |
 | Corvane on 20 cores, four runs of variants | 252 to 346 missed floors, in void runs. The contracts alone had 97.8 to 99.8% on time |
 
-On 20 cores, shedding everything is not enough. Generators, gateways and workers then still need 16 of the 17 cores that they share, because a refusal costs its client and its gateway half as much as a served request.
+On 20 cores, shedding everything is not enough. Generators, gateways and workers then still need 16 of the 17 cores that they share, because a refusal costs its client and its gateway roughly half as much as a served request.
 Letting `bench` count a process's wait for its core as load gained 0.5 to 11 points on 5 cores and 31 on 20, and saved no floor there. It was not kept.
 
 ## A refusal

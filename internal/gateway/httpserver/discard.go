@@ -37,7 +37,7 @@ func (c *Conn) discardBody() (err error) {
 	return err
 }
 
-// discardInput blocks until the client closes, so that it can finish sending and read the response. It decrypts nothing.
+// discardInput blocks until the client closes, so that it can send its request and read the response. It skips TLS.
 func (c *Conn) discardInput() {
 	deadline := c.server.getElapsed() + c.server.ReadTimeout
 	discardedBytes := 0

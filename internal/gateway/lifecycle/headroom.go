@@ -9,9 +9,9 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
-// The headroom controller limits the processor time that best-effort requests take from a gateway. Its input is how long
-// requests wait between the kernel and the gateway, which rises whether the time goes to requests, to streams, to other
-// processes or to the host. The waits of streams' tokens, and those at other gateways of the host, count too.
+// The headroom controller limits the processor time that best-effort requests take from a gateway. Its input is how
+// long requests wait between the kernel and the gateway, which rises whether the time goes to requests, to streams, to
+// other processes or to the host. The waits of streams' tokens, and those at other gateways of the host, count too.
 // Its output is a limit on recent best-effort work, which tenants share max-min fairly.
 // journal/gateway-headroom.md has the measurements.
 
@@ -147,7 +147,7 @@ func (m *Machine) getSharedPressure() protocol.Pressure {
 	return protocol.Pressure(pressure * protocol.PressureScale)
 }
 
-// takeHeadroom counts a best-effort request with a body of byteCount bytes, and reports false instead if it must be shed.
+// takeHeadroom counts a best-effort request with byteCount bytes of body, or reports false if it must be shed.
 func (m *Machine) takeHeadroom(tenant protocol.TenantID, byteCount int) bool {
 	m.updateWorkLimit()
 	c := &m.headroom

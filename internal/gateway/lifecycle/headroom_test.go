@@ -114,7 +114,9 @@ func TestHeadIsShedOnlyIfItCannotBeInFloor(t *testing.T) {
 	h.runFor(h.clock.Now(h.time).Window().Start().Add(1100 * time.Millisecond).Sub(h.clock.Now(h.time)))
 	isShed := func(tenant protocol.TenantID, head Head) bool {
 		h.SetOutputDelay(time.Second)
-		for h.runFor(limitStepInterval); h.takeHeadroom(tenant, 0); {
+		h.runFor(limitStepInterval)
+		for range minWorkLimit + 1 {
+			h.takeHeadroom(tenant, 0)
 		}
 		return h.ScreenHead(h.time, newRequest(tenant), head)
 	}

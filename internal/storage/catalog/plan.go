@@ -148,7 +148,8 @@ func (p *Plan) FindContract(tenant protocol.TenantID, model protocol.ModelID) *C
 
 // FindContracts returns the tenant's contracts.
 func (p *Plan) FindContracts(tenant protocol.TenantID) []Contract {
-	rest := p.Contracts[sort.Search(len(p.Contracts), func(index int) bool { return p.Contracts[index].Tenant >= tenant }):]
+	first := sort.Search(len(p.Contracts), func(index int) bool { return p.Contracts[index].Tenant >= tenant })
+	rest := p.Contracts[first:]
 	count := 0
 	for count < len(rest) && rest[count].Tenant == tenant {
 		count++
