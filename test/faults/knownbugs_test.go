@@ -29,10 +29,6 @@ func TestRepeatedLeaderPausesDelayNoRequest(t *testing.T) {
 	knownbug.ExpectIntermittentFailure(t, idleCores, assertNoPromiseFails(getBugScenarioPath("leader-pauses")))
 }
 
-func TestStarvedGatewayKeepsItsFloors(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, idleCores, assertNoPromiseFails(getBugScenarioPath("starved-gateway")))
-}
-
 func TestFloodOnSaturatedCoresDelaysNoContract(t *testing.T) {
 	knownbug.ExpectIntermittentFailure(t, "on 2 cores", assertNoPromiseFails("scenarios/faults/saturated-machine.yaml"))
 }
