@@ -101,7 +101,7 @@ func (r *router) ForwardReply(incarnation protocol.Incarnation, payload []byte) 
 		// A gateway that had no reply in the last round is unlikely to get a second one in this round.
 		if !gateway.flushIfIdle(
 			r.node.time.getMonotonic(),
-			r.node.gatewayLoop.ScaleInterval(2*r.node.config.CoalesceInterval),
+			2*r.node.config.CoalesceInterval,
 		) {
 			r.unflushedGateways.add(&gateway.relayConn)
 			r.node.gatewayLoop.RequestRound()
