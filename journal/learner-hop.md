@@ -1,5 +1,7 @@
 # Who asks the learner, and how long it waits
 
+The leader still asks, but no longer waits: see [standing-proposals.md](standing-proposals.md).
+
 All figures are from a 32-core virtual machine that was shared with other builds and benchmarks (load average 15 to 40). They compare designs;
 they are not what an idle machine gives.
 

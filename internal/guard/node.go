@@ -43,8 +43,8 @@ type Config struct {
 	// Peers are guard addresses to ask for the member list when the disk has none.
 	Peers    []string
 	Learners []string
-	// CoalesceInterval paces the reads from gateways while cores are scarce, and so the steps; 0 disables pacing. Whatever its size,
-	// a step costs a sync on every replica and a packet to each gateway in it
+	// CoalesceInterval paces the reads from gateways while cores are scarce, and so the steps; 0 disables pacing.
+	// Whatever its size, a step costs a sync on every replica and a packet to each gateway in it
 	// (journal/guard-throughput.md).
 	CoalesceInterval time.Duration
 	// MinDiskFreeBytes is the free space below which best-effort traffic is shed.

@@ -96,5 +96,7 @@ func (l *Leader) resetVolatileState() {
 		sessions: &l.sessions, tickets: &l.tickets, notifier: &l.notifier, assigner: &l.assigner, holds: &l.holds,
 		restorer: &l.restorer, redirector: &l.redirector, settler: &l.settler,
 	}
-	l.prefetcher = prefetcher{ledger: l.ledger, scheduler: l.scheduler, sessions: &l.sessions, tickets: &l.tickets}
+	l.prefetcher = prefetcher{
+		ledger: l.ledger, scheduler: l.scheduler, sessions: &l.sessions, tickets: &l.tickets, workers: &l.workers,
+	}
 }

@@ -15,6 +15,7 @@ type prefetcher struct {
 	scheduler *isolatedScheduler
 	sessions  *sessionTable
 	tickets   *ticketTable
+	workers   *workerTable
 }
 
 func (p *prefetcher) prefetchRequests(later []*Request) {
@@ -104,7 +105,9 @@ func (p *prefetcher) prefetchAdmissions(batch *Batch, start, end int) {
 	}
 	features, proposals := batch.Features[start:end], batch.Proposals[start:end]
 	prefetch.Slice(features)
-	prefetch.Slice(proposals)
+	for index := range proposals {
+		p.workers.prefetchState(proposals[index].Workers[0])
+	}
 	p.scheduler.call(func(scheduler Scheduler, _ protocol.Time) {
 		for index := range features {
 			scheduler.PrefetchSubmit(&features[index], &proposals[index])

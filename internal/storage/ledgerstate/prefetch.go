@@ -84,6 +84,7 @@ func (s *State) PrefetchNextTickets(count int) []int32 {
 func (s *State) PrefetchOutcome(index int32) {
 	ticket := &s.tickets[index]
 	s.PrefetchKey(&ticket.Key)
+	prefetch.Value(s.unsettledByID.getHead(uint64(ticket.ID)))
 	account := &s.accounts[ticket.Account]
 	prefetch.Value(&account.Model)
 	prefetch.Value(&account.Usage[ticket.Class])

@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// idleHeartbeatInterval applies while Node.IsIdle is set. A shard leader's silence is then detected after at most 80 ms,
-// about when a gateway stops waiting for that leader (journal/idle-guard.md).
+// idleHeartbeatInterval applies while Node.IsIdle is set. A shard leader's silence is then detected after at most
+// 80 ms, about when a gateway stops waiting for that leader (journal/idle-guard.md).
 const idleHeartbeatInterval = 50 * time.Millisecond
 
 // omitHeartbeatsIfIdle postpones the tick after the current one to a multiple of the idle interval, so that the groups

@@ -57,7 +57,7 @@ type Config struct {
 
 // Node is one replica's protocol state. It is not safe for concurrent use.
 //
-// It only routes inputs (node.go, receive.go, leader.go, idle.go, snapshot.go) and the library's outputs (ready.go) to its
+// It only routes inputs (node.go, receive.go, leader.go, snapshot.go) and the library's outputs (ready.go) to its
 // components. Each of those has one job and its own state, and refers only to those that are listed before it.
 type Node struct {
 	// IsBacklogged makes a follower ignore entries, which the leader then sends again.
