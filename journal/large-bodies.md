@@ -43,3 +43,27 @@ All changes together, alternated three times on a shared machine. The later buil
 
 From the profiles, TLS between the hops costs about 0.6 ms for each MB, and validation with the token count 0.5 to 0.7 ms. With nginx's own cost, that makes
 a roofline of about 3 ms for the prompt and 22 ms for the response. The rest is wake-ups, the copies into and out of frames, and the one allocation on each hop that keeps the body.
+
+## Vector scans and pooled prompts
+
+`jsonscan.SkipASCII` passes 32 bytes a step with AVX2, for both the validation and the token count. The gateway's body and the worker's rewritten one are pooled, and the worker's ballast is gone.
+The check of an embeddings response, which 0.3.1 lacks, passed over it three times; `jsonscan.Cursor` does so once.
+
+| Measured by itself | Before | After |
+|---|---|---|
+| Validating 1 MB of text, µs | 199 | 46 |
+| The same with four 8-byte words a step, in Go. **Not kept** | 199 | 169 |
+| The gateway's whole scan of 1 MB of text, µs | 574 | 214 |
+| The same with an escape in every 13 bytes | 3,080 | 3,170 |
+| The worker, for 10 MB of embeddings with the check, µs; one run | 38,000 | 29,000 |
+
+`bin/relay`, alternated three times on a shared machine, in µs:
+
+| Work | 0.3.1 | Now | Two nginx hops | Two HAProxy hops |
+|---|---|---|---|---|
+| Prompt of 1 MB | 5,900 to 6,200 | 4,600 to 4,900 | 1,550 | 2,700 to 2,800 |
+| Response of 10 MB | 45,000 to 46,000 | 44,000 to 49,000 | 15,600 to 16,900 | 26,000 to 27,000 |
+
+**The target of two nginx hops is missed by a factor of 3, and cannot be met.** Those hops are four copies through the kernel and nothing else. We make the same four, and AES-GCM between the hops adds 0.6 ms for each MB.
+With the 0.55 ms that any request costs at this low rate, the prompt's roofline is 2.7 ms, or 1.75 times nginx. The response's is 27 ms, with 5.5 ms of validation.
+Above it are 0.5 ms of copies in user space for the prompt, with wake-ups and scans that miss the cache, and 7 ms of page faults for the response, which the result cache retains.
