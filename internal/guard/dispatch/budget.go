@@ -17,7 +17,7 @@ import (
 //  2. Beyond that, it may borrow the spare slots, which are in no contract's concurrency.
 //  3. A timely job may also borrow other contracts' idle slots, up to its contract's burst, until that contract has
 //     used the slot time of one burst beyond its concurrency. Unused concurrency repays that debt.
-//  4. Otherwise it waits.
+//  4. Otherwise it waits. After maxIdleWait it takes a slot that nobody else needs, rather than time out beside it.
 //  5. If a contract is lowered below its protected jobs, another contract's protected jobs may preempt the excess.
 
 const (
@@ -27,6 +27,7 @@ const (
 	minRunFraction = 2.0 / 3
 	// tokenIntervalFraction of a contract's time between tokens is the worker's. The rest is for the network.
 	tokenIntervalFraction = 0.9
+	maxIdleWait           = 2 * time.Second
 	// shareTolerance is the factor by which a contract's mean job may exceed the nominal one within its slot share.
 	shareTolerance = 1.1
 )
@@ -88,7 +89,9 @@ func (f *flow) grantBudget(now protocol.Time, job *Job) bool {
 		limit += allowance
 	}
 	return job.mayPreemptBorrowed || p.counts[rankBorrowed]+p.counts[rankOverdue]+job.slotCount <= limit ||
-		f.countAssuredSlots() == 0 // It is wider than both together.
+		f.countAssuredSlots() == 0 || // It is wider than both together.
+		now.Sub(job.Arrival) >= maxIdleWait && p.queuedBestEffort == 0 &&
+			p.totals.free-job.slotCount >= p.totals.slots/saturationDivisor
 }
 
 // getStrandedSlots returns the contract's part of the jobs on failed workers, for which it is not charged.

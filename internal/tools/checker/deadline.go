@@ -207,6 +207,7 @@ func (t *aggregate) classifySamples(tenant history.Tenant, samples []deadlineSam
 	work := tokenBucket{rate: share, depth: share}
 	var second int64
 	var thinHeadroom bool
+	var lastWork float64
 	for index := range samples {
 		sample := &samples[index]
 		if sample.arrival/history.Second != second {
@@ -218,7 +219,9 @@ func (t *aggregate) classifySamples(tenant history.Tenant, samples []deadlineSam
 			thinHeadroom = 4*float64(lower) < 5*line.exactFloorSum
 		}
 		work.refill(sample.arrival)
-		work.level = max(work.level-float64(sample.work), -work.depth)
+		// A request that never started has no record of its length, so it counts as long as the last one that did.
+		lastWork = cmp.Or(float64(sample.work), lastWork)
+		work.level = max(work.level-lastWork, -work.depth)
 		switch {
 		case !sample.conforming:
 			sample.exclusion = excludedNotConforming
