@@ -14,7 +14,8 @@ const (
 	prefixEntriesPerWorker = 1024
 	maxPrefixEntries       = 1 << 20
 	// A job waits behind other prompts for up to prefixWaitFactor times the time of its cached tokens.
-	prefixWaitFactor = 8
+	// A timely one also waits at most prefixWaitFraction of its deadline, or else for as long as it saves.
+	prefixWaitFactor, prefixWaitFraction = 32, 0.75
 	// A worker's load may exceed the mean by prefixLoadExcess of its slots for a wholly cached prompt, and by one job.
 	prefixLoadExcess = 0.5
 	// maxPrefixSpreadScore admits a worker without another unverified job of the same contract.
@@ -32,21 +33,27 @@ type prefixIndex []prefixEntry
 type prefixEntry struct {
 	hash   uint32
 	tenant protocol.TenantID
-	worker protocol.WorkerID
+	lastPrompt
+}
+
+// lastPrompt is the latest prompt with a prefix. The zero value means none.
+type lastPrompt struct {
+	worker     protocol.WorkerID
+	tokenCount uint32
 }
 
 func (x prefixIndex) getEntry(tenant protocol.TenantID, hash uint32) *prefixEntry {
 	return &x[(int(hash)+int(tenant))&(len(x)-1)]
 }
 
-// findWorker returns the worker of the job's prefix at index, or 0.
-func (x prefixIndex) findWorker(job *Job, index int) protocol.WorkerID {
-	if hash := job.Prefixes.Hashes[index]; len(x) > 0 {
-		if entry := x.getEntry(job.Features.Tenant, hash); entry.hash == hash && entry.tenant == job.Features.Tenant {
-			return entry.worker
+// findPrompt looks up the job's prefix at index.
+func (x prefixIndex) findPrompt(job *Job, index int) lastPrompt {
+	if tenant, hash := job.Features.Tenant, job.Prefixes.Hashes[index]; len(x) > 0 {
+		if entry := x.getEntry(tenant, hash); entry.hash == hash && entry.tenant == tenant {
+			return entry.lastPrompt
 		}
 	}
-	return 0
+	return lastPrompt{}
 }
 
 // grow makes room for workerCount workers.
@@ -64,53 +71,57 @@ func (x *prefixIndex) grow(workerCount int) {
 	*x = grown
 }
 
-// getPrefixFraction returns about the part of the job's prompt that its prefix at index has.
-func (j *Job) getPrefixFraction(index int) float64 {
-	return min(float64(j.Prefixes.GetPrefixBytes(index))/float64(max(j.Features.Size.BodyBytes, 1)), 1)
+// estimateCachedTokens returns the tokens that the job shares with last, which has its prefix at index.
+// If last ends before the next boundary, the job probably continues it.
+func (j *Job) estimateCachedTokens(index int, last lastPrompt) uint32 {
+	size := &j.Features.Size
+	tokenCount := uint64(size.GetPrefillTokens())
+	prefixTokens := tokenCount * uint64(j.Prefixes.GetPrefixBytes(index)) / uint64(max(size.BodyBytes, 1))
+	if lastCount := uint64(last.tokenCount); lastCount < min(2*prefixTokens, tokenCount) {
+		return last.tokenCount
+	}
+	return uint32(min(prefixTokens, tokenCount))
 }
 
-// getPromptTime returns the usual time for that fraction of the job's prompt.
-func (j *Job) getPromptTime(fraction float64) time.Duration {
-	return time.Duration(fraction * float64(typicalPromptTokenTime) * float64(j.Features.Size.GetPrefillTokens()))
-}
-
-// recordPrefixes notes that w gets the job's prompt, and returns the fraction of it that w has had before.
-func (w *worker) recordPrefixes(job *Job) (cachedFraction float64) {
+// recordPrefixes notes that w gets the job's prompt, and returns how many of its tokens w should have cached.
+func (w *worker) recordPrefixes(job *Job) (cachedTokens uint32) {
 	if job.Prefixes.Level == 0 {
 		return 0
 	}
-	prefixes := &w.pool.prefixes
+	prefixes, tenant := &w.pool.prefixes, job.Features.Tenant
 	prefixes.grow(len(w.pool.workers))
 	for index, hash := range job.Prefixes.Hashes[:job.Prefixes.GetCount()] {
-		job.previousWorkers[index] = prefixes.findWorker(job, index)
-		if job.previousWorkers[index] == w.id {
-			cachedFraction = max(cachedFraction, job.getPrefixFraction(index))
+		last := prefixes.findPrompt(job, index)
+		if last.worker == w.id {
+			cachedTokens = max(cachedTokens, job.estimateCachedTokens(index, last))
 		}
-		*prefixes.getEntry(job.Features.Tenant, hash) = prefixEntry{hash: hash, tenant: job.Features.Tenant, worker: w.id}
+		job.replacedPrompts[index] = last
+		*prefixes.getEntry(tenant, hash) = prefixEntry{hash, tenant, lastPrompt{w.id, job.Features.Size.GetPrefillTokens()}}
 	}
-	return cachedFraction
+	return cachedTokens
 }
 
 // undoPrefixes reverses recordPrefixes for a job that w has not started.
 func (w *worker) undoPrefixes(job *Job) {
 	prefixes := w.pool.prefixes
 	for index, hash := range job.Prefixes.Hashes[:job.Prefixes.GetCount()] {
-		if prefixes.findWorker(job, index) == w.id {
-			prefixes.getEntry(job.Features.Tenant, hash).worker = job.previousWorkers[index]
+		if prefixes.findPrompt(job, index).worker == w.id {
+			prefixes.getEntry(job.Features.Tenant, hash).lastPrompt = job.replacedPrompts[index]
 		}
 	}
 }
 
 // findPrefixWorker returns the worker of tier that has the longest prefix of the job and can take it, or nil.
 func (s *workerSelector) findPrefixWorker(now protocol.Time, job *Job, tier setMask) *worker {
-	if tier&(setFree|setPromptRoom|setPinnable) == 0 {
+	if job.Prefixes.Level == 0 || tier&(setFree|setPromptRoom|setPinnable) == 0 {
 		return nil
 	}
 	p := job.flow.pool
 	for index := range job.Prefixes.GetCount() {
-		w := s.inventory.lookUpWorker(p.prefixes.findWorker(job, index))
+		last := p.prefixes.findPrompt(job, index)
+		w := s.inventory.lookUpWorker(last.worker)
 		if w != nil && w.pool == p && w.sets&tier != 0 && w.getMissingSlots(job, tier) == 0 &&
-			w.isWorthAffinity(now, job, job.getPrefixFraction(index)) && w.isEligibleFor(now, job) &&
+			w.isWorthAffinity(now, job, job.estimateCachedTokens(index, last)) && w.isEligibleFor(now, job) &&
 			job.subset.tryConnect(now, w) {
 			return w
 		}
@@ -118,19 +129,22 @@ func (s *workerSelector) findPrefixWorker(now protocol.Time, job *Job, tier setM
 	return nil
 }
 
-// isWorthAffinity reports whether cachedFraction of the job's prompt outweighs w's load, and w is as safe as another.
-func (w *worker) isWorthAffinity(now protocol.Time, job *Job, cachedFraction float64) bool {
+// isWorthAffinity reports whether the job's cachedTokens outweigh w's load, and w is as safe as another worker.
+func (w *worker) isWorthAffinity(now protocol.Time, job *Job, cachedTokens uint32) bool {
 	p := w.pool
 	meanLoad := float64(p.totals.assigned) / float64(max(p.totals.slots, 1))
+	cachedFraction := float64(cachedTokens) / float64(max(job.Features.Size.GetPrefillTokens(), 1))
 	if float64(w.assigned) > (meanLoad+prefixLoadExcess*cachedFraction)*float64(w.slots)+1 || w == job.rejectingWorker {
 		return false
 	}
-	maxWait := prefixWaitFactor * job.getPromptTime(cachedFraction)
+	savedTime := getTypicalPromptTime(cachedTokens)
+	maxWait := prefixWaitFactor * savedTime
 	if !job.isTimely {
 		return w.promptsEndAt.Sub(now) <= maxWait
 	}
-	return w.reportedSlowUntil.Sub(now) <= min(maxWait, toDuration(job.flow.deadline/cancelDeadlineDivisor)) &&
-		!w.isStalled && (job.Features.Stream || !w.isLaggingFor(job)) && !w.hasOverdueJob() &&
+	// A stream's whole time says little about its first token, and a worker with late tokens rejects it.
+	return w.reportedSlowUntil.Sub(now) <= min(maxWait, max(savedTime, toDuration(prefixWaitFraction*job.flow.deadline))) &&
+		!w.isStalled && (job.Features.Stream || !w.isLaggingFor(job) && !w.hasOverdueJob()) &&
 		(!job.needsSpreading() || w.getSpreadScore(now, job, maxPrefixSpreadScore) < maxPrefixSpreadScore)
 }
 

@@ -44,8 +44,9 @@ func (a *assignedJobs) assignJob(now protocol.Time, job *Job, w *worker) Placeme
 	}
 	job.assignedAt = now
 	w.scheduleLinkTrial(now, job.Gateway)
-	if cachedFraction := w.recordPrefixes(job); job.hasLargePrompt() {
-		w.recordLargePrompt(now, job, job.getPromptTime(1-cachedFraction))
+	placement.CachedTokens = w.recordPrefixes(job)
+	if job.hasLargePrompt() {
+		w.recordLargePrompt(now, job, placement.CachedTokens)
 	}
 	if w.trialSets != 0 {
 		w.scheduleTrial(now, max(2*w.trialInterval, minTrialInterval))

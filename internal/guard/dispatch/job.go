@@ -61,8 +61,10 @@ type Job struct {
 	isSlowIfRejected bool
 	timerIndex       uint8
 	assignedAtStart  uint32
-	// previousWorkers are those that the prefixIndex had for Prefixes.
-	previousWorkers [protocol.MaxPrefixHashes]protocol.WorkerID
+	// promptTime is the usual time for the uncached part of a large prompt.
+	promptTime time.Duration
+	// replacedPrompts are those that the prefixIndex had for Prefixes.
+	replacedPrompts [protocol.MaxPrefixHashes]lastPrompt
 	assignedAt      protocol.Time // 0 if restored
 	// dueAt is that of the job's jobTimer, at timerIndex, or 0. Another job may have replaced that timer.
 	dueAt protocol.Time
@@ -119,15 +121,15 @@ func (j *Job) getSlotCountOn(w *worker) int32 {
 
 // Placement is where and how a job runs; see protocol.Assignment.
 type Placement struct {
-	Worker                                 protocol.WorkerID
-	Priority                               protocol.Priority
-	Preempt, PreemptsBorrowed, RejectEarly bool
-	IsExclusive, IsLight, IsBurst          bool
-	ExcessTenant                           protocol.TenantID
-	MaxSlots, UnreservedSlots              uint32
-	PreemptAfter, MaxWait                  time.Duration
-	Deadline, MinRunTime                   time.Duration
-	TokenInterval, MaxPromptDelay          time.Duration
+	Worker                                  protocol.WorkerID
+	Priority                                protocol.Priority
+	Preempt, PreemptsBorrowed, RejectEarly  bool
+	IsExclusive, IsLight, IsBurst           bool
+	ExcessTenant                            protocol.TenantID
+	MaxSlots, UnreservedSlots, CachedTokens uint32
+	PreemptAfter, MaxWait                   time.Duration
+	Deadline, MinRunTime                    time.Duration
+	TokenInterval, MaxPromptDelay           time.Duration
 }
 
 // ToAssignment returns the placement as a worker receives it.
@@ -145,6 +147,7 @@ func (p *Placement) ToAssignment(id, watermark protocol.AssignmentID, timeout ti
 		IsBurst:          p.IsBurst,
 		MaxSlots:         p.MaxSlots,
 		UnreservedSlots:  p.UnreservedSlots,
+		CachedTokens:     p.CachedTokens,
 		PreemptAfter:     p.PreemptAfter,
 		MaxWait:          p.MaxWait,
 		Deadline:         p.Deadline,

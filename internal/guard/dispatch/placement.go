@@ -108,6 +108,13 @@ func (s *workerSelector) findWorker(now protocol.Time, job *Job) (w *worker, ove
 func (s *workerSelector) searchTiers(now protocol.Time, job *Job) (*worker, protocol.Override) {
 	p := job.flow.pool
 	candidates := getTiers(job)
+	// The first tier is that of the trials, which take the jobs that no prefix binds.
+	if w := s.findPrefixWorker(now, job, candidates[1]); w != nil {
+		if proposed, override := s.checkProposedWorkers(job, candidates[1]); proposed == nil || proposed == w {
+			return w, override
+		}
+		return w, protocol.OverridePrefixCache
+	}
 	var lagging *worker // the best choice so far, if it is too slow or too full for the job
 	for index, tier := range &candidates {
 		switch {
@@ -123,12 +130,6 @@ func (s *workerSelector) searchTiers(now protocol.Time, job *Job) (*worker, prot
 		case tier == setSlow && job.isTimely && p.totals.slots > 0 &&
 			getSecondsBetween(job.Arrival, now) < p.getSlack(job.flow.deadline):
 			continue
-		}
-		if w := s.findPrefixWorker(now, job, tier); w != nil {
-			if proposed, override := s.checkProposedWorkers(job, tier); proposed == nil || proposed == w {
-				return w, override
-			}
-			return w, protocol.OverridePrefixCache
 		}
 		w, override := s.chooseWorker(now, job, tier)
 		if w == nil || tier == setAssuredTrial && w.shouldWaitForSmallerTrial(now, job) {

@@ -10,8 +10,9 @@ import (
 // that (worker/core/promptbudget.go). This file only steers jobs away from long waits.
 
 const (
-	// typicalPromptTokenTime is that of a small model. On a slower worker, rejections extend the avoidance.
-	typicalPromptTokenTime = 30 * time.Microsecond
+	// typicalPromptTokenTime is that of a small model and a short prompt. On a slower worker, rejections extend
+	// the avoidance.
+	typicalPromptTokenTime = 20 * time.Microsecond
 	// promptWaitDivisor gives the part of queue_timeout for which a best-effort prompt should wait on its worker.
 	promptWaitDivisor = 5
 	// promptLimitGain is the weight of one job in worker.promptExcess.
@@ -28,12 +29,26 @@ func (j *Job) waitsForPrompts() bool {
 	return j.hasLargePrompt() && !j.isTimely && p.minDeadline > 0 && p.prefillTokenTime == 0 && p.unaryTokenTime == 0
 }
 
+func getTypicalPromptTime(tokenCount uint32) time.Duration {
+	return time.Duration(protocol.GetAttentionFactor(float64(tokenCount))*float64(typicalPromptTokenTime)) *
+		time.Duration(tokenCount)
+}
+
 // recordLargePrompt steers timely jobs away from w while it should be reading an assured prompt.
-func (w *worker) recordLargePrompt(now protocol.Time, job *Job, promptTime time.Duration) {
+func (w *worker) recordLargePrompt(now protocol.Time, job *Job, cachedTokens uint32) {
+	job.promptTime = getTypicalPromptTime(job.Features.Size.GetPrefillTokens()) - getTypicalPromptTime(cachedTokens)
 	w.pool.largePromptAt = now
-	w.promptsEndAt = max(w.promptsEndAt, now).Add(promptTime)
+	w.promptsEndAt = max(w.promptsEndAt, now).Add(job.promptTime)
 	if job.rank != rankBestEffort {
-		w.reportedSlowUntil = max(w.reportedSlowUntil, now).Add(promptTime)
+		w.reportedSlowUntil = max(w.reportedSlowUntil, now).Add(job.promptTime)
+	}
+}
+
+// undoLargePrompt reverses recordLargePrompt for a job that w has not started.
+func (w *worker) undoLargePrompt(job *Job) {
+	w.promptsEndAt = w.promptsEndAt.Add(-job.promptTime)
+	if job.rank != rankBestEffort && w.reportedSlowUntil != 0 {
+		w.reportedSlowUntil = w.reportedSlowUntil.Add(-job.promptTime)
 	}
 }
 

@@ -202,6 +202,7 @@ func (s *Scheduler) Unassign(now protocol.Time, job *Job, suspectWorker bool) {
 		return
 	}
 	job.recordLoss(now)
+	job.worker.undoLargePrompt(job)
 	if suspectWorker {
 		job.worker.recordDeliveryFailure(now, job.Gateway)
 	} else {

@@ -22,6 +22,12 @@ const (
 // LargePromptTokens is the size from which a prompt counts toward the budgets of other jobs on a batching server.
 const LargePromptTokens = 512
 
+// attentionTokens is the length at which attention doubles a small model's mean time for a prompt token.
+const attentionTokens = 48_000
+
+// GetAttentionFactor returns by how much a token of a prompt of tokenCount is slower than one of a short prompt.
+func GetAttentionFactor(tokenCount float64) float64 { return 1 + tokenCount/attentionTokens }
+
 // Assignment is the committed permission to start a ticket on one worker.
 //
 // The worker's start check keeps, for each shard, the highest Watermark seen and
@@ -53,7 +59,10 @@ type Assignment struct {
 	// UnreservedSlots is 0, except for a job that pins its slots: it is outside every contract's concurrency, and neither
 	// ends nor can be preempted in time. Such jobs of all shards hold at most that many slots of the worker.
 	UnreservedSlots uint32
-	PreemptAfter    time.Duration
+	// CachedTokens is the part of RequestSize.GetPrefillTokens that the leader expects in the server's cache.
+	// A tenant can make it wrong, so only the job itself may depend on it.
+	CachedTokens uint32
+	PreemptAfter time.Duration
 	// MaxWait, unless 0, makes the worker reject the job when it has waited that
 	// long in the queue, so that the leader can place it elsewhere.
 	MaxWait time.Duration
@@ -77,18 +86,19 @@ func (a *Assignment) Code(c *codec.Coder) {
 	codec.Uint(c, &a.ID)
 	codec.Delta(c, &a.Watermark, a.ID)
 	codec.Uint(c, &a.Priority)
-	hasRareFields := a.MaxSlots|a.UnreservedSlots != 0 || a.ExcessTenant != 0 ||
+	hasRareFields := a.MaxSlots|a.UnreservedSlots|a.CachedTokens != 0 || a.ExcessTenant != 0 ||
 		a.MinRunTime|a.TokenInterval|a.MaxPromptDelay != 0
 	codec.Flags(c, &a.Preempt, &a.PreemptsBorrowed, &a.RejectEarly, &a.IsExclusive, &a.IsLight, &a.IsBurst, &hasRareFields)
 	if hasRareFields {
 		codec.Uint(c, &a.ExcessTenant)
 		codec.Uint(c, &a.MaxSlots)
 		codec.Uint(c, &a.UnreservedSlots)
+		codec.Uint(c, &a.CachedTokens)
 		codec.Duration(c, &a.MinRunTime)
 		codec.Duration(c, &a.TokenInterval)
 		codec.Duration(c, &a.MaxPromptDelay)
 	} else if c.IsDecoding() {
-		a.ExcessTenant, a.MaxSlots, a.UnreservedSlots = 0, 0, 0
+		a.ExcessTenant, a.MaxSlots, a.UnreservedSlots, a.CachedTokens = 0, 0, 0, 0
 		a.MinRunTime, a.TokenInterval, a.MaxPromptDelay = 0, 0, 0
 	}
 	codec.Duration(c, &a.PreemptAfter)

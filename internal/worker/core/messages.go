@@ -63,7 +63,7 @@ func (h *Host) acceptsJob(now protocol.Time, worker *Worker, dispatch *protocol.
 	}
 	return !dispatch.Assignment.RejectEarly ||
 		(len(worker.prompts.jobs) > 0 || !worker.detectSlowdown(now)) && worker.expectsSlots(now, dispatch) &&
-			worker.expectsPromptInTime(now, &dispatch.Assignment)
+			worker.expectsPromptInTime(now, dispatch)
 }
 
 func isRunnable(dispatch *protocol.Dispatch) bool {

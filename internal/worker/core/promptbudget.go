@@ -13,7 +13,7 @@ import (
 // within the budgets of the assured jobs:
 //
 //   - First token: a job with a Deadline goes before the waiting prompts. One that is being read has
-//     Deadline / promptWaitDivisor to end, and is then preempted if it is best-effort.
+//     Deadline / promptWaitDivisor (see getMaxWait) to end, and is then preempted if it is best-effort.
 //   - Token rate: a stream with a TokenInterval has a credit, which is the time by which it is ahead of that rate.
 //     A prompt starts when every credit covers it. A best-effort one is preempted if a credit runs out.
 //   - A unary job needs all its tokens by its Deadline, so prompts without one may take only that part of it in all.
@@ -27,8 +27,9 @@ const (
 	lentIntervalFraction = 0.7
 	// creditPollInterval is the time between two checks of the credits while a prompt waits for them.
 	creditPollInterval = 10 * time.Millisecond
-	// initialPromptTokenTime is promptTimes before the first measurement.
+	// initialPromptTokenTime is promptTimes before the first measurement, for up to initialPromptTokens.
 	initialPromptTokenTime = 50 * time.Microsecond
+	initialPromptTokens    = 64_000
 	// An estimate moves halfway to a longer sample. It moves slowly to a shorter one, which may have been cached.
 	promptTimeDecayDivisor = 16
 )
@@ -44,14 +45,17 @@ func getPromptClass(tokenCount uint32) int {
 	return min(int(4*math.Log2(float64(tokenCount)/protocol.LargePromptTokens)), promptClassCount-1)
 }
 
-// predict falls back on the nearest measured class of shorter prompts.
+// predict extrapolates from the nearest measured class of shorter prompts.
 func (t *promptTimes) predict(tokenCount uint32) time.Duration {
+	tokenTime, measuredCount := initialPromptTokenTime, float64(initialPromptTokens)
 	for class := getPromptClass(tokenCount); class >= 0 && t != nil; class-- {
 		if t[class] != 0 {
-			return t[class] * time.Duration(tokenCount)
+			tokenTime, measuredCount = t[class], protocol.LargePromptTokens*math.Exp2(float64(class+1)/4)
+			break
 		}
 	}
-	return initialPromptTokenTime * time.Duration(tokenCount)
+	growth := protocol.GetAttentionFactor(float64(tokenCount)) / protocol.GetAttentionFactor(measuredCount)
+	return time.Duration(float64(tokenTime*time.Duration(tokenCount)) * max(growth, 1))
 }
 
 func (t *promptTimes) train(tokenCount uint32, duration time.Duration) {
@@ -101,7 +105,8 @@ func (q *promptQueue) remove(now protocol.Time, job *Job, hasFirstToken bool) {
 	index := slices.Index(q.jobs, job)
 	if index == 0 {
 		// Prompts that end in the same step have been read together.
-		if duration := now.Sub(q.firstStart); hasFirstToken && duration >= time.Millisecond {
+		isCached := job.Assignment.CachedTokens != 0
+		if duration := now.Sub(q.firstStart); hasFirstToken && duration >= time.Millisecond && !isCached {
 			if q.times == nil {
 				q.times = new(promptTimes)
 			}
@@ -177,16 +182,36 @@ func (w *Worker) fitsPromptBudgets(now protocol.Time, job *Job) bool {
 }
 
 // expectsPromptInTime reports whether a new job's prompt should start before it would preempt another.
-func (w *Worker) expectsPromptInTime(now protocol.Time, assignment *protocol.Assignment) bool {
+func (w *Worker) expectsPromptInTime(now protocol.Time, dispatch *protocol.Dispatch) bool {
+	assignment := &dispatch.Assignment
 	backlog := w.prompts.getBacklog(now)
+	longestBacklog := backlog // if each queued prompt waits for credits as long as it may
 	for index := range deadlineQueueCount {
 		for job := w.queued[index].first; job != nil; job = job.next {
 			if w.hasBudgetedPrompt(job) {
-				backlog += w.prompts.predict(job)
+				duration := w.prompts.predict(job)
+				backlog += duration
+				longestBacklog = max(longestBacklog, job.arrival.Add(job.Assignment.Deadline/2).Sub(now)) + duration
 			}
 		}
 	}
-	return assignment.Deadline == 0 || backlog <= assignment.Deadline/promptWaitDivisor
+	return assignment.Deadline == 0 || backlog <= assignment.Deadline/promptWaitDivisor ||
+		longestBacklog <= w.prompts.getMaxWait(assignment, dispatch.Size)
+}
+
+// getMaxWait returns how long a job with a Deadline may wait for other prompts. One with CachedTokens would lose them on
+// another worker, so it waits for as long as a cache miss would still be in time. If that never is, it relies on a hit.
+func (q *promptQueue) getMaxWait(assignment *protocol.Assignment, size protocol.RequestSize) time.Duration {
+	maxWait, tokenCount := assignment.Deadline/promptWaitDivisor, size.GetPrefillTokens()
+	cachedCount := min(assignment.CachedTokens, tokenCount)
+	if cachedCount < protocol.LargePromptTokens {
+		return maxWait
+	}
+	spareTime := assignment.Deadline - maxWait - q.times.predict(tokenCount)
+	if spareTime < 0 {
+		spareTime = q.times.predict(cachedCount)
+	}
+	return max(maxWait, spareTime)
 }
 
 // enforcePromptBudgets preempts the best-effort prompts that have used up an assured job's budget.
@@ -223,7 +248,7 @@ func (w *Worker) getPromptBudgetEnd(now protocol.Time, reading *Job) protocol.Ti
 	end := reading.deadline
 	addFirstToken := func(job *Job) {
 		if deadline := job.Assignment.Deadline; deadline != 0 && job.Assignment.Preempt && now.Sub(job.arrival) < deadline {
-			end = min(end, job.arrival.Add(deadline/promptWaitDivisor))
+			end = min(end, job.arrival.Add(w.prompts.getMaxWait(&job.Assignment, job.Size)))
 		}
 	}
 	for index := range deadlineQueueCount {
