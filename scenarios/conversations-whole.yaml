@@ -2,7 +2,7 @@
 #
 #   floorguard bench --scenario scenarios/conversations-whole.yaml --trace FILE.jsonl
 #
-# An infinite cache would hold 37.4% of the trace's prompt tokens.
+# It starts at a random row, so an infinite cache would hold 35.2% of its prompt tokens instead of 37.4%.
 cluster: {gateways: 3, workers: 64, workers_per_process: 32, slots: 32, capacity_rps: 2, batching: 8b-h100}
 
 client: {protocol: http2, timeout: 2m, drain: 2m}

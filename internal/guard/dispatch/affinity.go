@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"math"
 	"math/bits"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	prefixWaitFactor, prefixWaitFraction = 32, 0.75
 	// A worker's load may exceed the mean by prefixLoadExcess of its slots for a wholly cached prompt, and by one job.
 	prefixLoadExcess = 0.5
+	// These bounds shrink beyond hotBranchCount: a prefix that many prompts share is soon on every worker.
+	hotBranchCount = 16
 	// maxPrefixSpreadScore admits a worker without another unverified job of the same contract.
 	maxPrefixSpreadScore = maxUnverifiedTime + 1
 	// In each outsideInterval, prefixes lead a gateway to at most maxOutsideAddresses addresses outside its subset.
@@ -40,6 +43,8 @@ type prefixEntry struct {
 type lastPrompt struct {
 	worker     protocol.WorkerID
 	tokenCount uint32
+	// branchCount counts the prompts with the prefix that did not continue their predecessor.
+	branchCount uint16
 }
 
 func (x prefixIndex) getEntry(tenant protocol.TenantID, hash uint32) *prefixEntry {
@@ -92,11 +97,16 @@ func (w *worker) recordPrefixes(job *Job) (cachedTokens uint32) {
 	prefixes.grow(len(w.pool.workers))
 	for index, hash := range job.Prefixes.Hashes[:job.Prefixes.GetCount()] {
 		last := prefixes.findPrompt(job, index)
+		sharedTokens := job.estimateCachedTokens(index, last)
 		if last.worker == w.id {
-			cachedTokens = max(cachedTokens, job.estimateCachedTokens(index, last))
+			cachedTokens = max(cachedTokens, sharedTokens)
+		}
+		next := lastPrompt{w.id, job.Features.Size.GetPrefillTokens(), last.branchCount}
+		if sharedTokens != last.tokenCount && next.branchCount < math.MaxUint16 {
+			next.branchCount++
 		}
 		job.replacedPrompts[index] = last
-		*prefixes.getEntry(tenant, hash) = prefixEntry{hash, tenant, lastPrompt{w.id, job.Features.Size.GetPrefillTokens()}}
+		*prefixes.getEntry(tenant, hash) = prefixEntry{hash, tenant, next}
 	}
 	return cachedTokens
 }
@@ -121,8 +131,8 @@ func (s *workerSelector) findPrefixWorker(now protocol.Time, job *Job, tier setM
 		last := p.prefixes.findPrompt(job, index)
 		w := s.inventory.lookUpWorker(last.worker)
 		if w != nil && w.pool == p && w.sets&tier != 0 && w.getMissingSlots(job, tier) == 0 &&
-			w.isWorthAffinity(now, job, job.estimateCachedTokens(index, last)) && w.isEligibleFor(now, job) &&
-			job.subset.tryConnect(now, w) {
+			w.isWorthAffinity(now, job, job.estimateCachedTokens(index, last), last.branchCount) &&
+			w.isEligibleFor(now, job) && job.subset.tryConnect(now, w) {
 			return w
 		}
 	}
@@ -130,11 +140,14 @@ func (s *workerSelector) findPrefixWorker(now protocol.Time, job *Job, tier setM
 }
 
 // isWorthAffinity reports whether the job's cachedTokens outweigh w's load, and w is as safe as another worker.
-func (w *worker) isWorthAffinity(now protocol.Time, job *Job, cachedTokens uint32) bool {
+func (w *worker) isWorthAffinity(now protocol.Time, job *Job, cachedTokens uint32, branchCount uint16) bool {
 	p := w.pool
+	rarity := hotBranchCount / float64(max(branchCount, hotBranchCount))
+	cachedTokens = uint32(float64(cachedTokens) * rarity * rarity)
 	meanLoad := float64(p.totals.assigned) / float64(max(p.totals.slots, 1))
 	cachedFraction := float64(cachedTokens) / float64(max(job.Features.Size.GetPrefillTokens(), 1))
-	if float64(w.assigned) > (meanLoad+prefixLoadExcess*cachedFraction)*float64(w.slots)+1 || w == job.rejectingWorker {
+	maxAssigned := (meanLoad*rarity+prefixLoadExcess*cachedFraction)*float64(w.slots) + 1
+	if float64(w.assigned) > maxAssigned || w == job.rejectingWorker {
 		return false
 	}
 	savedTime := getTypicalPromptTime(cachedTokens)

@@ -73,3 +73,18 @@ func TestUnaryPromptEndsAtItsEstimate(t *testing.T) {
 	f.advanceTime(time.Millisecond)
 	assert.Len(t, f.started, 2)
 }
+
+func TestCachedPromptWaitsWhileACacheMissWouldBeInTime(t *testing.T) {
+	withCachedTokens := func(d *protocol.Dispatch) { d.Assignment.CachedTokens = d.Size.PromptTokens }
+	f := newBatchingFixture()
+	f.sendDispatch(1, withLentPrompt(2*time.Second))
+	f.sendDispatch(2, withRejectEarly, withPrompt(2*time.Second), withDeadline(4*time.Second), withCachedTokens)
+	assert.Equal(t, protocol.JobRejected, f.Results[2].State)
+	f.sendDispatch(3, withRejectEarly, withPreemption(time.Second), withPrompt(time.Second), withDeadline(4*time.Second),
+		withCachedTokens)
+	assert.Equal(t, []uint64{1, 3}, f.started)
+	f.advanceTime(2499 * time.Millisecond)
+	assert.Empty(t, f.cancelled)
+	f.advanceTime(time.Millisecond)
+	assert.Equal(t, []uint64{1}, f.cancelled)
+}
