@@ -69,16 +69,17 @@ Letting `bench` count a process's wait for its core as load gained 0.5 to 11 poi
 
 ## A refusal
 
-One gateway thread, with four flooding tenants on their own connections; one run each.
+One gateway thread, with four flooding tenants on their own connections; one run each, except in the last row.
 
 | Flood | Before | Now |
 |---|---|---|
 | HTTP/1.1, 45,000/s: µs an attempt | 21.4 | 20.4, of which the read, the write and the poll are 53%, and accepting 6% |
 | HTTP/2, 90,000/s: attempts answered within 2 s | 45% | 85% |
 | 1 MB bodies, 3,000/s: client timeouts | 4,842 | 35 |
-| Bodies of 4 to 200 KB, 4,000/s with two retries: best-effort completions a second | 0 to 16 | 1,104 |
+| Bodies of 4 to 200 KB, 4,000/s with two retries: best-effort completions a second | 25, 0, 528 | 1,104 with this design alone; 4,025, 4,004, 4,058 with cheaper streams and bodies too |
 
 A small refusal was already within twice its system calls, and gained little. In the first row more of the flood's attempts timed out: 31,000 against 12,000.
+At 9,000 of those bodies a second the generator saturated. No in-floor request was late, and 426 and 1,253 best-effort ones completed a second, with own and shared addresses.
 Closing a connection saves no reading, since most clients send the whole body before they read. So a body of up to 2 MiB is skipped, with `MSG_TRUNC` unless it is encrypted.
 
 The official Go SDK follows a hint of up to 2 minutes, and those for Python and JavaScript up to 1. Their own delay is 0.5 s and doubles, so the former hint of 100 to 500 ms made them retry sooner.
