@@ -144,7 +144,7 @@ func (g *gateway) Finish(finished *lifecycle.Request) {
 	case r.EndReason == lifecycle.EndShed:
 		g.result.Counts["shed by a gateway"]++
 	case r.EndReason != lifecycle.EndAnswered:
-		g.result.Violations["a request was not answered"]++
+		g.result.Violations["a request got guard_unavailable"]++
 	case r.Kind == lifecycle.KindUsage:
 		for _, row := range r.Usage {
 			if row.Model == g.model {

@@ -173,3 +173,15 @@ func TestSlowLeaderDelaysNoInFloorAttempt(t *testing.T) {
 		require.Equal(t, []uint64{request.Attempt.Handle}, h.takeAttemptHandles())
 	}
 }
+
+func TestRetryWhoseKeyIsFoundPrecedesTheAttemptsThatWaitForCredit(t *testing.T) {
+	b := newBottleneck(t)
+	b.maxCredit = 8
+	b.runLoad(100*time.Millisecond, 20*time.Millisecond, 5, 50)
+	retry := newRequest(bestEffortTenant)
+	retry.OverBudget = true
+	b.update(b.submit(retry), protocol.Update{State: protocol.StateClosed})
+	require.Greater(t, len(b.sessions[0].pending.bestEffort), 100)
+	b.runLoad(60*time.Millisecond, 20*time.Millisecond, 0, 50)
+	require.NotZero(t, retry.DecidedAt)
+}

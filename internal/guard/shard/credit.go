@@ -39,7 +39,8 @@ const (
 	maxCreditGrowth = math.Sqrt2
 	// An admitted request also costs time when it ends, so a lack of processors shows later than that. Beyond its
 	// usual use, which is a mean over usualUseTime, a limit so takes doublingTime to double, and cautiousDoublingTime
-	// within cautionTime of a decrease.
+	// within cautionTime of a decrease. From bottleneckBusyShare, the queue is the leader's own, and shows at once.
+	bottleneckBusyShare               = 0.5
 	usualUseTime, doublingTime        = time.Second, 50 * time.Millisecond
 	cautionTime, cautiousDoublingTime = 500 * time.Millisecond, 300 * time.Millisecond
 	// A shard is overloaded once requests have waited for credit for overloadTime, with no gap of overloadGap.
@@ -93,8 +94,8 @@ type creditGoal struct {
 	target time.Duration
 	// minimum is the least limit, and idle the limit that is kept without demand.
 	minimum, idle int
-	// isLeaderBusy says that requests queue at the leader even without credit.
-	isLeaderBusy bool
+	// busyShare is the share of time in which the leader decides.
+	busyShare float64
 }
 
 // addSamples changes the limit at most once in a round trip. demand is the count of requests that are unacknowledged
@@ -106,7 +107,8 @@ func (c *creditController) addSamples(now time.Duration, added delaySamples, dem
 		return
 	}
 	usedCount := min(c.limit, float64(demand))
-	c.updatePathDelay(now, usedCount <= float64(goal.minimum) && !goal.isLeaderBusy, float64(demand) > c.limit)
+	isUnloaded := usedCount <= float64(goal.minimum) && goal.busyShare <= maxIdleBusyShare
+	c.updatePathDelay(now, isUnloaded, float64(demand) > c.limit)
 	// The square root halves the gain, because a change shows in the samples only after two round trips.
 	factor := math.Sqrt(float64(goal.target) / float64(delay))
 	if ratio := pathDelayMultiple * float64(c.pathDelay) / float64(delay); ratio > 1 {
@@ -118,16 +120,17 @@ func (c *creditController) addSamples(now time.Duration, added delaySamples, dem
 	if factor < 1 {
 		c.limit, c.cautiousUntil = usedCount*factor, now+cautionTime
 	} else {
-		c.limit = min(c.limit*min(factor, maxCreditGrowth), c.getGrowthBound(now), float64(max(2*demand, goal.idle)))
+		bound := min(c.getGrowthBound(now, goal), float64(max(2*demand, goal.idle)))
+		c.limit = min(c.limit*min(factor, maxCreditGrowth), bound)
 	}
 	c.usualUse += (usedCount - c.usualUse) * float64(elapsed) / float64(elapsed+usualUseTime)
 	c.limit = max(c.limit, float64(goal.minimum))
 	c.samples, c.updatedAt = delaySamples{}, now
 }
 
-func (c *creditController) getGrowthBound(now time.Duration) float64 {
+func (c *creditController) getGrowthBound(now time.Duration, goal creditGoal) float64 {
 	duration := doublingTime
-	if now < c.cautiousUntil {
+	if now < c.cautiousUntil && goal.busyShare < bottleneckBusyShare {
 		duration = cautiousDoublingTime
 	}
 	return max(c.usualUse, c.limit*math.Exp2(min(float64(now-c.updatedAt)/float64(duration), 1)))
@@ -209,9 +212,8 @@ func (i *creditIssuer) updateCredits(now time.Duration, sessions []*session) {
 	}
 	i.nextDivision = now + max(minCreditInterval, time.Duration(count)*creditIntervalPerSession)
 	i.sorted = i.sorted[:0]
-	isBusy := i.busyShare > maxIdleBusyShare
-	goal := creditGoal{i.target, max(minTotalCredit, count), max(minIdleTotalCredit, idleCredit*count), isBusy}
-	sessionGoal := creditGoal{sessionTargetMultiple * i.target, idleCredit, idleSessionLimit, isBusy}
+	goal := creditGoal{i.target, max(minTotalCredit, count), max(minIdleTotalCredit, idleCredit*count), i.busyShare}
+	sessionGoal := creditGoal{sessionTargetMultiple * i.target, idleCredit, idleSessionLimit, i.busyShare}
 	demand := 0
 	for _, current := range sessions {
 		credit := &current.credit
