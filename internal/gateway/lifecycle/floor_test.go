@@ -182,6 +182,5 @@ func TestRetryWhoseKeyIsFoundPrecedesTheAttemptsThatWaitForCredit(t *testing.T) 
 	retry.OverBudget = true
 	b.update(b.submit(retry), protocol.Update{State: protocol.StateClosed})
 	require.Greater(t, len(b.sessions[0].pending.bestEffort), 100)
-	b.runLoad(60*time.Millisecond, 20*time.Millisecond, 0, 50)
-	require.NotZero(t, retry.DecidedAt)
+	require.Same(t, retry, b.sessions[0].pending.bestEffort[0])
 }

@@ -226,8 +226,12 @@ func (i *creditIssuer) updateCredits(now time.Duration, sessions []*session) {
 	if i.controller.limit == 0 {
 		i.controller.limit = float64(goal.idle)
 	}
-	if delay := i.takeMedianDelay(); delay.weight > 0 {
-		i.controller.addSamples(now, delay, demand, goal)
+	if median := i.takeMedianSession(); median.delay.weight > 0 {
+		// A queue that the sessions' own controllers keep short would never show as a standing one.
+		if now < median.controller.cautiousUntil && median.controller.limit > idleCredit {
+			i.controller.pathDelay = min(i.controller.pathDelay, median.controller.pathDelay/sessionTargetMultiple)
+		}
+		i.controller.addSamples(now, median.delay, demand, goal)
 	}
 	if float64(demand) > i.controller.limit {
 		if now-i.limitedAt > overloadGap {
@@ -246,8 +250,8 @@ func (l *Leader) IsOverloaded() bool {
 
 func (c *sessionCredit) getUsableDemand() int { return min(c.demand, int(c.controller.limit)) }
 
-// takeMedianDelay returns the samples of the session with the weighted median delay, and clears those of all.
-func (i *creditIssuer) takeMedianDelay() (median delaySamples) {
+// takeMedianSession returns a copy of the session with the weighted median delay, and clears the samples of all.
+func (i *creditIssuer) takeMedianSession() (median sessionCredit) {
 	slices.SortFunc(i.sorted, func(a, b *sessionCredit) int { return cmp.Compare(a.delay.getMean(), b.delay.getMean()) })
 	totalWeight, weight := 0, 0
 	for _, credit := range i.sorted {
@@ -255,7 +259,7 @@ func (i *creditIssuer) takeMedianDelay() (median delaySamples) {
 	}
 	for _, credit := range i.sorted {
 		if 2*weight < totalWeight {
-			median = credit.delay
+			median = *credit
 		}
 		weight += credit.delay.weight
 		credit.delay, credit.hasBatch = delaySamples{}, false
