@@ -62,4 +62,4 @@ The release's floors are 156,000/s in that benchmark, and the present ones 104,0
 - A disk that becomes slow limits best-effort work for 1 s at 15 ms, and for up to 8 s at 80 ms (simulated).
 - A contract whose duplicates exceed the leader's room misses its own floor.
 - A leader that becomes slow during an overload hands over after 3 s, not 0.3 s.
-- The gate and the controller have about 650 lines, and replace about 250.
+- The gate and the controller have about 750 lines, and replace about 300.
