@@ -9,7 +9,7 @@ client: {protocol: http2, timeout: 2m, drain: 2m}
 
 tenants:
   - name: assured
-    floor_rps: 105
+    floor_rps: 100
     rate_rps: 70
     deadline_ms: 5000
     retries: 1

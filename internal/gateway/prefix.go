@@ -22,8 +22,8 @@ func (x *exchange) setPrefixHashes(summary *bodySummary) {
 	}
 }
 
-// hashPrefixes reads the prompt once with a fast hash, and passes each result through SHA-256 with apiKey. Every gateway
-// gets the same hashes, and a guard, which stores no API key, cannot test a guess of a prompt against them.
+// hashPrefixes reads the prompt once with a fast hash, and passes each result through SHA-256 with apiKey. Every
+// gateway gets the same hashes, and a guard, which stores no API key, cannot test a guess of a prompt against them.
 // A prompt_cache_key separates the hashes from those of other keys, and the last hash then depends on no prompt.
 func hashPrefixes(apiKey []byte, summary *bodySummary) protocol.PrefixHashes {
 	prefixes := protocol.PrefixHashes{Level: protocol.GetPrefixLevel(len(summary.prompt))}

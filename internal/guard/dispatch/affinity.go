@@ -155,9 +155,12 @@ func (w *worker) isWorthAffinity(now protocol.Time, job *Job, cachedTokens uint3
 	if !job.isTimely {
 		return w.promptsEndAt.Sub(now) <= maxWait
 	}
+	maxWait = min(maxWait, max(savedTime, toDuration(prefixWaitFraction*job.flow.deadline)))
+	if w.reportedSlowUntil.Sub(now) > maxWait || w.isStalled {
+		return false
+	}
 	// A stream's whole time says little about its first token, and a worker with late tokens rejects it.
-	return w.reportedSlowUntil.Sub(now) <= min(maxWait, max(savedTime, toDuration(prefixWaitFraction*job.flow.deadline))) &&
-		!w.isStalled && (job.Features.Stream || !w.isLaggingFor(job) && !w.hasOverdueJob()) &&
+	return job.Features.Stream || !w.isLaggingFor(job) && !w.hasOverdueJob() &&
 		(!job.needsSpreading() || w.getSpreadScore(now, job, maxPrefixSpreadScore) < maxPrefixSpreadScore)
 }
 

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -150,4 +151,27 @@ func TestHotPrefixIsAsFastAsWithoutHashes(t *testing.T) {
 	}
 	actual, expected := measureP99(false), measureP99(true)
 	assert.Less(t, actual, 2*expected)
+}
+
+// BenchmarkPrefixPlacement places and cancels the turns of 100,000 conversations on 2,000 workers.
+func BenchmarkPrefixPlacement(b *testing.B) {
+	for _, hasHashes := range []bool{false, true} {
+		b.Run(fmt.Sprint("hashes=", hasHashes), func(b *testing.B) {
+			s, template := newTestScheduler(2000), newTurnJob(bestEffortTenant, testEpoch, 0, 40)
+			random := rand.NewPCG(1, 1)
+			var job Job
+			for b.Loop() {
+				job = *template
+				conversation := random.Uint64() % 100_000
+				for index := range job.Prefixes.Hashes {
+					job.Prefixes.Hashes[index] = uint32(mixBits(4*conversation+uint64(index)) >> 32)
+				}
+				if !hasHashes {
+					job.Prefixes = protocol.PrefixHashes{}
+				}
+				s.Submit(job.Arrival, &job)
+				s.Finish(job.Arrival, &job, &protocol.Outcome{Cause: protocol.CodeCancelled})
+			}
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"bytes"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -17,7 +18,7 @@ import (
 
 const blockTokens = 512
 
-var conversationsFlag = flag.String("conversations", "", "a file in Mooncake's JSON Lines format, for BenchmarkTracePlacement")
+var conversationsFlag = flag.String("conversations", "", "Mooncake's JSON Lines, for BenchmarkTracePlacement")
 
 // turn is a request of a conversation. Equal Blocks have equal text, and follow equal blocks.
 type turn struct {
@@ -98,10 +99,9 @@ func loadTurns(b *testing.B) (turns []turn) {
 	if *conversationsFlag == "" {
 		b.Skip("needs -conversations")
 	}
-	file, err := os.Open(*conversationsFlag)
+	data, err := os.ReadFile(*conversationsFlag)
 	require.NoError(b, err)
-	defer file.Close()
-	for decoder := json.NewDecoder(file); decoder.More(); {
+	for decoder := json.NewDecoder(bytes.NewReader(data)); decoder.More(); {
 		var next turn
 		require.NoError(b, decoder.Decode(&next))
 		next.PromptTokens, next.OutputTokens = min(next.PromptTokens, 120_000), min(max(next.OutputTokens, 1), 2000)

@@ -217,3 +217,10 @@ func TestCancelRecordRoundTrips(t *testing.T) {
 	records := append(newSampleRecords(), &record.Cancel{Ticket: 1})
 	requireRecords(t, encodeRecords(records), records)
 }
+
+func TestPrefixHashesAreNotLogged(t *testing.T) {
+	decision := &record.Decision{ID: 1, Attempt: protocol.Attempt{RequestID: []byte("id")}}
+	expected := encodeRecords([]record.Record{decision})
+	decision.Attempt.Prefixes = protocol.PrefixHashes{Level: 4, Hashes: [4]uint32{1, 2, 3, 4}}
+	require.Equal(t, expected, encodeRecords([]record.Record{decision}))
+}

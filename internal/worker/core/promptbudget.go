@@ -199,8 +199,8 @@ func (w *Worker) expectsPromptInTime(now protocol.Time, dispatch *protocol.Dispa
 		longestBacklog <= w.prompts.getMaxWait(assignment, dispatch.Size)
 }
 
-// getMaxWait returns how long a job with a Deadline may wait for other prompts. One with CachedTokens would lose them on
-// another worker, so it waits for as long as a cache miss would still be in time. If that never is, it relies on a hit.
+// getMaxWait returns how long a job with a Deadline may wait for other prompts. One with CachedTokens would lose them
+// on another worker, so it waits while a cache miss would still be in time. If a miss never is, it relies on a hit.
 func (q *promptQueue) getMaxWait(assignment *protocol.Assignment, size protocol.RequestSize) time.Duration {
 	maxWait, tokenCount := assignment.Deadline/promptWaitDivisor, size.GetPrefillTokens()
 	cachedCount := min(assignment.CachedTokens, tokenCount)
