@@ -69,7 +69,7 @@ The cluster and its generator shared 3 cores, with other runs.
 |---|---|
 | `scenarios/tokens/azure.yaml` | 3 of 3 pass P1 to P10. P7 covers all of about 2,660 assured requests |
 | `scenarios/tokens/mooncake.yaml` | 3 of 3 pass P1 to P10. P7 covers 98% of about 770; the others are prompts that take over two thirds of the deadline |
-| The same before the prompt budgets | P7 and P10 fail: 96% of the covered requests are on time, and 7% of the streams are slow |
+| The same before the prompt budgets | P7 and P10 fail: 96% of the covered requests are on time, and at least 7% of the streams are slow |
 | Both with a few unary requests | P7 fails, because a full batch slows their steps. The README has that issue, and these scenarios only stream |
 | `scenarios/tokens/faults.yaml` | 2 of 2 pass, with five moves, lost nodes and a shortfall |
 | The Mooncake scenario that had 48% coverage, with its floors in tokens | All 4,320 requests are assured and conform. With its deadline of 3 s, P7 covers 70%: the rest need over 2 s on an idle worker. With 12 s it covers 93%. Each was run twice |

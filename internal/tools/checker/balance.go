@@ -89,7 +89,7 @@ func (t *aggregate) sampleTicket(r *request, ticket *ticket) {
 	sample.maxCost = max(sample.minCost, sample.maxEstimate)
 	if ticket.outcome == nil && sample.minCost == 0 { // Its bill is unknown.
 		sample.maxCost = t.getCost(tenant, promptTokens, 0, uint32(tenant.MaxOutputTokens))
-	} else if sample.minCost == 0 && ticket.outcome.Code == history.CodeCancelled { // Any other failure costs the estimate.
+	} else if sample.minCost == 0 && ticket.outcome.Code == history.CodeCancelled { // Other failures cost the estimate.
 		sample.maxCost = t.getCost(tenant, promptTokens, 0, 0)
 	}
 	samples.charges = append(samples.charges, sample)
