@@ -1,0 +1,35 @@
+# Budgets for prompts on a batching server
+
+Figures are simulated in virtual time (`TestBatchingServersKeepFirstTokensAndTokenRatesUnderAFlood`) unless they name a real cluster: 16 servers of the 8B profile, lognormal prompts with a median of 7,000 tokens, a deadline of 5 s, 30 tokens a second, and ten times the capacity in best-effort streams.
+
+## Problem
+
+A server reads prompts in arrival order, and a step with 8,192 prompt tokens takes 25 times as long as one without. Slots and priorities see neither. So a free slot said nothing about a first token, and a stream could get 4 tokens a second.
+
+## Design
+
+A worker cannot limit one step of its server, only what it sends. It holds the large prompts, and sends one when the assured jobs can afford it (`worker/core/promptbudget.go`).
+A stream's credit is how far it is ahead of its rate, so the rate holds whenever the stream ends, and its length need not be known. The estimate of a prompt's time only starts it; the clock preempts it.
+
+| Option | Streams below their rate, of about 1,250 | Tokens/s, against 286,000 without a contract |
+|---|---|---|
+| Best-effort prompts may use all credit | 17 to 20 | 318,000 |
+| They count it at 0.8, 0.65 and 0.5 of the interval | 9, 7, 4 | 306,000; 285,000; 263,000 |
+| Long best-effort prompts only on the unreserved workers | 6 to 16 | 259,000 to 278,000 |
+| Assured jobs also avoid workers with a long best-effort prompt | 39 to 58, and 14 to 31 late: every worker has one | 283,000 to 294,000 |
+| **0.7, with four classes of prompt size for each doubling; six seeds** | 2 to 8, and 0 to 1 late | 278,000 to 287,000 |
+
+The wrong guess was that best-effort prompts cause the remaining misses. Each one that was traced came from an assured prompt of 54,000 tokens or more, which must start in time for its own deadline.
+
+A unary request has no first token to show, and needs all its tokens in time. Limiting the prompts beside it cut its late share from 6.8% to 0.8%, for 14% of the throughput. The rest comes from full batches, and is a known issue.
+
+## Real clusters
+
+`scenarios/tokens/azure.yaml` and `mooncake.yaml` passed once each, with every covered request on time; before, Mooncake had 94% on time and 93% at its rate.
+
+REALRUNS
+
+## Cost
+
+About 280 lines. Under the flood, a quarter of the admitted best-effort requests time out, mostly long ones, since shorter prompts overtake them; that was 37% before the leader learned how many prompts a worker can hold. At 63% load it is 1 to 3%.
+A cached prompt waits for the credit of an uncached one. No real accelerator was measured, and no throttled priority queue was compared.
