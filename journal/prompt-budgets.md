@@ -27,7 +27,15 @@ A unary request has no first token to show, and needs all its tokens in time. Li
 
 `scenarios/tokens/azure.yaml` and `mooncake.yaml` passed once each, with every covered request on time; before, Mooncake had 94% on time and 93% at its rate.
 
-REALRUNS
+`conversations.yaml` at half its size, with 150 best-effort requests a second (2.3 times the declared capacity) and 15 tokens a second. Three runs each, without steal:
+
+| | Late, of 1,170 | P10 | Completions/s when warm |
+|---|---|---|---|
+| `e462edc2` | 133 to 193 | 124 to 144 streams too slow | 46 to 48 in two runs |
+| Budgets | 3, 1, 2 | Passes | 59 to 66 in two runs |
+| **An unmeasured size counts three times its estimate for its own wait** | 0, 0, 0 | Passes | 63 to 68 |
+
+The last two rows also have the placement by prefix, which doubled the cached tokens to 10%, so the gain in completions is not the budgets' alone. The late requests of the second row came in the first 8 s, and had waited half their deadline on an estimate from shorter prompts.
 
 ## Cost
 

@@ -30,6 +30,8 @@ const (
 	// initialPromptTokenTime is promptTimes before the first measurement, for up to initialPromptTokens.
 	initialPromptTokenTime = 50 * time.Microsecond
 	initialPromptTokens    = 64_000
+	// unmeasuredPromptFactor bounds the error of an estimate from shorter prompts, whose tokens are faster.
+	unmeasuredPromptFactor = 3
 	// An estimate moves halfway to a longer sample. It moves slowly to a shorter one, which may have been cached.
 	promptTimeDecayDivisor = 16
 )
@@ -153,7 +155,11 @@ func (w *Worker) fitsPromptBudgets(now protocol.Time, job *Job) bool {
 	assignment := &job.Assignment
 	duration, backlog := w.prompts.predict(job), w.prompts.getBacklog(now)
 	if deadline := assignment.Deadline; deadline != 0 {
-		maxWait := min(max(deadline-deadline/delayDivisor-backlog-duration, deadline/delayDivisor), deadline/2)
+		longest := duration
+		if times := w.prompts.times; times == nil || times[getPromptClass(job.Size.GetPrefillTokens())] == 0 {
+			longest *= unmeasuredPromptFactor
+		}
+		maxWait := min(max(deadline-deadline/delayDivisor-backlog-longest, deadline/delayDivisor), deadline/2)
 		if duration > deadline-deadline/promptWaitDivisor {
 			maxWait = deadline // P7 does not cover it.
 		}
