@@ -29,7 +29,22 @@ With the standing proposals too, against `7300bbd`, in three alternated runs wit
 **The cost** is idle CPU time: a step takes 0.9 ms of it over three guards, mostly in syncs and packets, and a light load now has a step for nearly every request and outcome.
 With all pacing off, the p50 was lower even on saturated cores (10.1 against 12.0 ms), because rounds and commits batch by themselves. That does not hold with 64 gateway processes, as the next table shows.
 
-## The peak
+## Against the release on 32 cores
+
+`corvane.yaml` without faults, at three loads, in three alternated runs. This version includes its overload controllers, so no figure isolates the pacing.
+
+| Offered | `7300bbd` | This version | Gateway's CPU µs |
+|---|---|---|---|
+| 9,000/s | 10.0 / 21, 8.4 / 15, 8.7 / 17 | 5.0 / 12, 5.1 / 13, 5.3 / 13 | 271 to 322; 363 to 378 |
+| 90,000/s | 21 / 75, 16 / 27, 16 / 29 | 18 / 35, 17 / 33, 17 / 34 | 84 to 85; 94 to 96 |
+| 180,000/s | 76 / 2,042 (void), 33 / 71, 35 / 82 | 35 / 127, 30 / 77, 46 / 156 | 58; 59 |
+| Completed at 180,000/s | 171,000, 180,000, 180,000 | 146,000, 151,000, 128,000 | |
+| Steal then, and the verdict | 3% failed, 1% passed, 2% passed | 1% failed, 0% passed, 8% failed | |
+
+The target with idle cores is met. At the peak nothing is gained, and best-effort requests are shed. The higher cost at 90,000/s is not isolated: rounds now reach their full interval at 60% instead of 50%,
+and gateways also check quiet links and stamp arrivals.
+
+## Variants at the peak
 
 `corvane.yaml` on 32 virtual cores. The variants alternated every 2 s within a run; a figure is the median of six seconds. The host withheld 1 to 11% of the CPU, which moves the p50 by more than any variant.
 
@@ -57,9 +72,5 @@ The target of 450,000 decisions/s needs 2.2 µs a request on the deciding gorout
 so only a second core would reach the target ([deciding-stage.md](deciding-stage.md)). Three small changes were made, and not timed alone: the feed reuses its buffers, whose clearing was a tenth of
 one profile, and unsettled tickets and the proposed worker's entry are prefetched.
 
-| `bin/decisions`, 32 cores, 4 s, one run each | `7300bbd`: decided/s, p99 ms | This version |
-|---|---|---|
-| 300,000/s offered | 300,000; 49 | 237,000; 410 |
-| 400,000/s offered | 295,000; 4,590 | 277,000; 410 |
-
-The columns differ in more than deciding: this version sells floors for at most 200,000/s, so its contracts flood, its gateways shed, and the leader also settles deliveries.
+With 300,000/s offered to `bin/decisions` on 32 cores, `7300bbd` decided all at a p99 of 49 ms, and this version 237,000/s at 410 ms (one run each). After the leader's credit was retuned,
+three alternated runs had 279,000 to 300,000/s at 34 to 3,211 ms, and 283,000 to 300,000/s at 53 to 369 ms. The rate has not risen.
