@@ -48,8 +48,8 @@ Three guards on one busy core missed 10 to 17 floors when four contracts of 100/
 
 | Run | Release 0.3.1 | Now |
 |---|---|---|
-| Three guards on one busy core, 48,000/s above the floors | 10 to 17 missed floors | None in any run; 91%, then 99.9 and 100% on time as the design changed |
-| A sixth of Corvane on 5 cores, one run | 92.0% on time, two handovers | 100%, none |
+| Three guards on one busy core, 48,000/s above the floors | 10 to 17 missed floors | None in any run. 91, 99.9 and 100% on time as the design changed, but 96, 99 and 83% in the final three, for an unknown reason |
+| A sixth of Corvane on 5 cores | 92.0% on time, two handovers (one run) | 100, 99.999 and 99.999%; one handover in all |
 | `decisions --rate 300000`, 32 cores, alternated | 279, 300, 300 thousand/s; p99 3,211, 34, 47 ms | 300, 297, 283; p99 53, 221, 369 ms |
 | `decisions --rate 1500000` | Not run | 281, 206 (with steal), 252; no missed floor; 1 to 7 `guard_unavailable` |
 

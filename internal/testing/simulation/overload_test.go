@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 	"github.com/floorguard/floorguard/internal/testing/simulation"
 )
 
@@ -74,4 +75,13 @@ func TestSlowDiskOrNetworkShedsNothing(t *testing.T) {
 			assert.Zero(t, result.Periods.After.Unserved)
 		})
 	}
+}
+
+func TestFloodAboveAFloorDelaysNoOtherContractOnASlowShard(t *testing.T) {
+	const reason = "a flood above a floor makes other contracts late"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		result := simulation.Run(simulation.DrawOverloadScenario(2, simulation.AboveFloorFlood, simulation.SingleProcessor))
+		require.Nil(t, result.Violation)
+		require.Less(t, getQuantile(result.Periods.During.AddedLatencies, 0.999), maxAddedLatency, reason)
+	})
 }
