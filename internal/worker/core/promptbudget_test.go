@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 	"github.com/floorguard/floorguard/internal/worker/core"
 )
 
@@ -87,4 +88,16 @@ func TestCachedPromptWaitsWhileACacheMissWouldBeInTime(t *testing.T) {
 	assert.Empty(t, f.cancelled)
 	f.advanceTime(time.Millisecond)
 	assert.Equal(t, []uint64{1}, f.cancelled)
+}
+
+func TestLongConformingPromptLeavesAStreamItsTokenRate(t *testing.T) {
+	knownbug.ExpectFailure(t, "started without credit", func(t *testing.T) {
+		f := newBatchingFixture()
+		f.sendDispatch(1, withPrompt(0), func(d *protocol.Dispatch) { d.Assignment.TokenInterval = 100 * time.Millisecond })
+		f.host.HandleFirstToken(f.now, f.jobs[1])
+		f.tokenCounts[1] = 30
+		f.sendDispatch(2, withRejectEarly, withPrompt(3*time.Second), withDeadline(4*time.Second))
+		f.advanceTime(2 * time.Second)
+		assert.NotContains(t, f.started, uint64(2), "a prompt of 3 s started without credit")
+	})
 }
