@@ -35,7 +35,7 @@ A unary request has no first token to show, and needs all its tokens in time. Li
 | Budgets | 3, 1, 2 | Passes | 59 to 66 in two runs |
 | **An unmeasured size counts three times its estimate for its own wait** | 0, 0, 0 | Passes | 63 to 68 |
 
-The last two rows also have the placement by prefix, which doubled the cached tokens to 10%, so the gain in completions is not the budgets' alone. The late requests of the second row came in the first 8 s, and had waited half their deadline on an estimate from shorter prompts.
+One run with ten times the declared capacity also passed, with every covered request on time. The last two rows also have the placement by prefix, which doubled the cached tokens to 10%, so the gain in completions is not the budgets' alone. The late requests of the second row came in the first 8 s, and had waited half their deadline on an estimate from shorter prompts.
 
 ## Cost
 

@@ -44,7 +44,7 @@ On a real cluster, weight 3 of 4 got 52% in 0.3.1, 69% with that, and 73% once s
 | `flood-bodies` | 2, one void | 3 | 54% | 54% |
 | `flood-connections` | 1 | 3 | 49% | 49% |
 | `lend-cancel-never` | 3 | 3 | 91.7 to 92.9% | 90.8 to 92.4% |
-| `other-contracts` | 3 | 0, before the two changes for waiting requests above | 95.9 to 97.0% | 96.4 to 96.9% |
+| `other-contracts` | 3 | 0 before the two changes for waiting requests above; then 3 on three cores | 95.9 to 97.0% | 96.4 to 96.9% |
 | `slow-workers` | 2 | 3 | 60% | 60% |
 | `step-cancel-20ms` | 3 | 3 | 84.5 to 86.3% | 85.0 to 87.4% |
 | `step-cancel-2s`, `-never` | 6 | 6 | 69% | 70.5% |
