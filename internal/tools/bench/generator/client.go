@@ -106,7 +106,8 @@ func (g *generator) finishAttempt(e *exchange, retryAfterMs int64) {
 		// Without a key, a retry is a new request. The old call only follows its ticket, if it has one.
 		retry := &call{Request: c.Request, retriesLeft: c.retriesLeft - 1}
 		retry.Key.Request, c.retriesLeft = g.schedule.TakeNumber(), 0
-		if now < g.drainDeadline {
+		// After a timeout in the drain, too little of the drain may be left for a new request to reach its outcome.
+		if now < g.drainDeadline && (attempt.Failure != history.FailureTimeout || now < g.config.Run.GetEnd()) {
 			g.scheduleAttempt(retry, history.KindSubmit, g.chooseOtherGateway(attempt.Gateway), now+getRetryDelay(retryAfterMs))
 		}
 	}

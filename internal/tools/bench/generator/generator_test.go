@@ -134,6 +134,7 @@ func TestLoad(t *testing.T) {
 			t.Parallel()
 			t.Run("EveryBehaviorFollowsItsTicketToTheOutcome", testEveryBehaviorFollowsItsTicketToTheOutcome)
 			t.Run("KeylessRetryIsANewRequest", testKeylessRetryIsANewRequest)
+			t.Run("KeylessTimeoutInTheDrainStartsNoRequest", testKeylessTimeoutInTheDrainStartsNoRequest)
 			t.Run("LargeBodiesAreRetriedOnAnotherGateway", testLargeBodiesAreRetriedOnAnotherGateway)
 			t.Run("UnansweredRequestsDoNotHoldBackLaterOnes", testUnansweredRequestsDoNotHoldBackLaterOnes)
 			t.Run("SilentGatewayCausesTimeouts", testSilentGatewayCausesTimeouts)
@@ -165,6 +166,32 @@ func testKeylessRetryIsANewRequest(t *testing.T) {
 		require.Len(t, attempts, 2)
 		assert.True(t, attempts[0].Has(history.FlagKeyless))
 		assert.Equal(t, history.KindLookup, attempts[1].Kind)
+	}
+}
+
+// The end of the drain would abort such a request's healthy stream, which the checker reports as a silent ticket.
+func testKeylessTimeoutInTheDrainStartsNoRequest(t *testing.T) {
+	t.Parallel()
+	gatewayURL := startGateway(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		writer.Header().Set("Floorguard-Ticket", "1")
+		if request.Method == http.MethodGet {
+			_, _ = io.WriteString(writer, `{"state":"completed"}`)
+			return
+		}
+		writer.Header().Set("X-Request-Id", "0190a0b0-0000-7000-8000-000000000001")
+		writer.Header().Set("Content-Type", "text/event-stream")
+		_, _ = io.WriteString(writer, tokenFrame)
+		_ = http.NewResponseController(writer).Flush()
+		<-request.Context().Done()
+	}))
+	group := scenario.Group{RateRPS: 20, Retries: 1, Shares: scenario.Shares{Keyless: 1, Stream: 1}}
+	requests := runLoad(t, group, 2*time.Second, gatewayURL) // The load ends after 1 s.
+
+	assert.Equal(t, 20, len(requests))
+	for _, attempts := range requests {
+		assert.Equal(t, history.FailureTimeout, attempts[0].Failure)
+		assert.Equal(t, history.StateCompleted, attempts[len(attempts)-1].State)
 	}
 }
 
