@@ -203,3 +203,37 @@ The text of the P6 violation was not kept. A smaller collapse showed a credit fo
 
 I expected the store to be free at this scenario's 0.5% of asynchronous requests. That share is 900 results a second, and each cost its worker's only thread 0.9 ms.
 What remains is about 3 µs a request in the workers, 1 in the guards, and 3% of the whole run's CPU time.
+
+## With the gate, the leader's credit and the gateway's headroom
+
+`corvane.yaml` with phases of 14 s on 32 cores, alternated. Ranges cover the four phases at full load. No run missed a floor.
+
+| Build | Verdict | Mean steal | Completed, thousands/s | Added p50, ms | Added p99, ms | Longest stall, ms |
+|---|---|---|---|---|---|---|
+| 0.3.1 | P7 failed | 4-6% | 178-179 | 38-48 | 120-315 | 1,140 |
+| `ec4efc39` | Passed | 1% | 155-170 | 29-34 | 71-111 | 273 |
+| 0.3.1 | Passed | 0-2% | 180 | 24-34 | 49-72 | 164 |
+| `ec4efc39` | Passed | 1-6% | 145-176 | 26-41 | 61-134 | 586 |
+| 0.3.1 | Passed | 0-4% | 179-180 | 28-44 | 61-136 | 352 |
+| `ec4efc39` | Passed | 2-4% | 147-162 | 34-39 | 82-121 | 586 |
+
+An earlier run of `cdfd349f` at 4 to 8% steal failed P7 for 39 contracts. **The controllers shed 2 to 20% of a load that 0.3.1 serves, and the latency is no lower.**
+So the delay at the peak hardly follows the best-effort load, and the targets lie near its ordinary value. Two runs of each variant of `4d63001f`, with a peak of 10 s and 0 to 5% steal:
+
+| Leader's `deadlineDivisor`, gateway's `waitsPerTargetDelay` | Completed, thousands/s | On time, % | With a fifth of each core taken (one run) |
+|---|---|---|---|
+| 16, 4 (kept) | 138, 141 | 99.999, 99.946 | 94,000/s, 95.7% on time, no missed floor |
+| 10, 4 | 169, 146 | 99.999, 100 | |
+| 16, 2 | 165, 157 | 99.995, 99.844 | |
+| 10, 2 | 175, 150 | 100, 99.893 | 101,000/s, 95.8%, no missed floor |
+
+A divisor of 10 looks better, but was not kept: with it, the simulation shed 3,403 requests beside a disk of 15 ms, and one overload's p99 passed its limit.
+A higher target should never shed more, so the path delay's estimate is probably fragile near the target.
+
+`corvane-overload.yaml` (twice the peak) was void before and after, because the generators ran out of ports. It missed 653 and 421 floors, with 7% and 67% on time.
+A generator costs 31 to 41 µs a request there, so it needs 12 of the 32 cores.
+
+`corvane-streams.yaml` (104,000 streams) had 68% on time and 162 missed floors before. Three runs since missed none: one passed, one had 100% on time, and one failed P7 for two contracts at up to 17% steal.
+The last two also had two `silent_ticket` flags each, which a smaller reproduction traced to the generator's retries in the drain. It was not run again after that fix.
+
+The first eviction grows each replica's heap by 55 MB at once, and raised the p99 to 160 to 900 ms on 3 cores; later ones to 70 to 250. Pacing `heapmemory`'s population gained nothing there, where it may not have been active.

@@ -29,6 +29,10 @@ func TestRepeatedLeaderPausesDelayNoRequest(t *testing.T) {
 	knownbug.ExpectIntermittentFailure(t, idleCores, assertNoPromiseFails(getBugScenarioPath("leader-pauses")))
 }
 
+func TestStarvedGatewayDelaysNoContract(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, idleCores, assertNoPromiseFails("test/faults/testdata/starved-gateway.yaml"))
+}
+
 func TestFloodOnSaturatedCoresDelaysNoContract(t *testing.T) {
 	knownbug.ExpectIntermittentFailure(t, "on 2 cores", assertNoPromiseFails("scenarios/faults/saturated-machine.yaml"))
 }
