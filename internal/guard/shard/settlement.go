@@ -180,7 +180,8 @@ func (s *settler) reviewTicket(unsettled *ledger.Unsettled) (cause protocol.Code
 	// The retention does not run while no client could fetch the result, or a client repeats a read that has failed.
 	// It restarts after an outage, and so covers whatever remains of the worker's.
 	case holder.isLost, unsettled.FirstUnavailableAt != 0, age > retention && s.step.elapsed-s.outageEndedAt <= retention:
-		return protocol.CodeNone,
+		// A step of cluster time counts as an outage. It advances the watermark, so lastReadMargin restarts too.
+		return protocol.CodeNone, s.step.elapsed-s.outageEndedAt > lastReadMargin &&
 			unsettled.CompletedAt.Add(lastReadMargin).Window() < s.step.catalog.GetRetentionWatermark(s.step.now)
 	default:
 		return protocol.CodeNone, min(age, s.step.elapsed-holder.foundAt) > retention
