@@ -234,6 +234,6 @@ A higher target should never shed more, so the path delay's estimate is probably
 A generator costs 31 to 41 µs a request there, so it needs 12 of the 32 cores.
 
 `corvane-streams.yaml` (104,000 streams) had 68% on time and 162 missed floors before. Three runs since missed none: one passed, one had 100% on time, and one failed P7 for two contracts at up to 17% steal.
-The last two also had two `silent_ticket` flags each, which a smaller reproduction traced to the generator's retries in the drain. It was not run again after that fix.
+The last two also had two `silent_ticket` flags each, which a smaller reproduction traced to the generator's retries in the drain. One run after that fix passed, at up to 1% steal: 100% on time, an added first-token p99 of 56 to 143 ms, and a gap p99 of 103 to 154 ms.
 
 The first eviction grows each replica's heap by 55 MB at once, and raised the p99 to 160 to 900 ms on 3 cores; later ones to 70 to 250. Pacing `heapmemory`'s population gained nothing there, where it may not have been active.
