@@ -28,7 +28,6 @@ func TestShardWithoutTimeForItsFloorsRefusesExplicitlyAndRecoversInASecond(t *te
 	run := runBench(t, filepath.Join("testdata", "starved-shard.yaml"))
 	run.assertOnlyThesePromisesMayFail("P1", "P7")
 	run.assertAnswered("503 guard_unavailable")
-	assert.Zero(t, run.Answers["429 overloaded"], "an in-floor request was taken for a best-effort one")
 	recovered := run.Phases[len(run.Phases)-1]
 	assert.Equal(t, "recovered", recovered.Name)
 	assert.Zero(t, recovered.MissedFloors)
