@@ -10,6 +10,7 @@ import (
 	"github.com/floorguard/floorguard/internal/gateway"
 	"github.com/floorguard/floorguard/internal/gateway/lifecycle"
 	"github.com/floorguard/floorguard/internal/net/pki"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 func init() { registerCommand(newGatewayCommand) }
@@ -34,6 +35,7 @@ func newGatewayCommand() *cobra.Command {
 		"auto",
 		"direct (to each shard leader), relay (through one guard) or auto (as each leader asks)",
 	)
+	cell := flags.Uint16("cell", 0, "`shard` whose cell the gateway joins (default: chosen by the cluster)")
 	flags.StringSliceVar(
 		&config.Guards,
 		"guards",
@@ -113,6 +115,9 @@ func newGatewayCommand() *cobra.Command {
 		config.Routing, found = gatewayRoutings[*routing]
 		if !found {
 			return fmt.Errorf("invalid --routing %q: expected auto, direct or relay", *routing)
+		}
+		if flags.Changed("cell") {
+			config.RequestedCell = new(protocol.ShardID(*cell))
 		}
 		if config.Address, err = net.ResolveTCPAddr("tcp", *address); err != nil {
 			return fmt.Errorf("--listen: %w", err)

@@ -66,6 +66,8 @@ type Config struct {
 	Name string
 	// Address is that of the tenant API.
 	Address *net.TCPAddr
+	// RequestedCell, unless nil, replaces the cell that the control group would choose.
+	RequestedCell *protocol.ShardID
 	// Guards are guard addresses; the others are found in the catalog.
 	Guards []string
 	// DiscoveredGuards is transport.NewEpochError.DiscoveredGuards of the previous run, if any.
@@ -341,6 +343,7 @@ func newGateway(peers context.Context, config Config, endpoint string) (*gateway
 			DiscoveredGuards:    config.DiscoveredGuards,
 			DecisionTimeout:     config.DecisionTimeout,
 			Routing:             config.Routing,
+			RequestedCell:       config.RequestedCell,
 			FlushInterval:       config.FlushInterval,
 			MaxWorkerLinks:      workerLinks,
 			MaxPredialedWorkers: maxPredialedWorkers,

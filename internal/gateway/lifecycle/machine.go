@@ -37,6 +37,8 @@ type Config struct {
 	DiscoveredGuards []string
 	DecisionTimeout  time.Duration
 	Routing          Routing
+	// RequestedCell, unless nil, replaces the cell that the control group would choose.
+	RequestedCell *protocol.ShardID
 	// FlushInterval is the least average time between two packets to guards.
 	FlushInterval time.Duration
 	// MaxWorkerLinks limits the connections to worker processes.
@@ -156,6 +158,9 @@ func New(config Config, output Output) *Machine {
 	m.uncountedAfterCatalog = config.Unreported.AllShards
 	m.registrar.expected = protocol.GatewayRegistration{
 		Incarnation: config.Incarnation, Name: config.Name, Endpoint: config.Endpoint,
+	}
+	if config.RequestedCell != nil {
+		m.registrar.expected.RequestedCell, m.registrar.expected.HasRequestedCell = *config.RequestedCell, true
 	}
 	m.Guards = GuardClient{
 		environment: &m.environment,

@@ -28,7 +28,12 @@ func (m *Machine) HandleListen(now time.Duration, endpoint string) {
 // IsRegistered reports whether the catalog has the gateway's current registration; after Stop, its final one.
 func (m *Machine) IsRegistered() bool {
 	actual := m.catalog.Gateways.Find(m.config.Incarnation)
-	return actual != nil && *actual == m.registrar.expected && actual.IsFinal == m.stopping
+	if actual == nil {
+		return false
+	}
+	expected := m.registrar.expected
+	expected.Cell = actual.Cell
+	return *actual == expected && actual.IsFinal == m.stopping
 }
 
 // tickRegistration must precede closeWindows, so that the final Counts reach the registration's last window.

@@ -56,6 +56,9 @@ func (l *Leader) updateGateways(change *catalog.Change) {
 	if openCount > maxOpenGateways {
 		closeGateway(change, *oldest, change.Time.Window())
 	}
+	if len(change.Gateways)+len(change.Shards) > 0 || change.Time.Window() != l.catalog.Time.Window() {
+		assignGatewayCells(l.catalog, change)
+	}
 }
 
 func (l *Leader) registerGateway(change *catalog.Change, requested protocol.GatewayRegistration) {
@@ -71,6 +74,7 @@ func (l *Leader) registerGateway(change *catalog.Change, requested protocol.Gate
 	if previous.IsListening { // Messages can be reordered.
 		requested.Endpoint, requested.IsListening = previous.Endpoint, true
 	}
+	requested.Cell = previous.Cell
 	if previous.IsFinal || requested == previous {
 		return
 	}

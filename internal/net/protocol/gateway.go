@@ -42,6 +42,11 @@ type GatewayRegistration struct {
 	Windows WindowSpan
 	// IsFinal is set if the gateway itself has set Windows.Last, at its shutdown.
 	IsFinal bool
+	// RequestedCell is the gateway's --cell, if HasRequestedCell is set.
+	RequestedCell    ShardID
+	HasRequestedCell bool
+	// Cell is the shard with which the gateway keeps a standing session. Only the control leader sets it.
+	Cell ShardID
 }
 
 // IsOpen reports whether the gateway may still be running.
@@ -54,5 +59,7 @@ func (r *GatewayRegistration) Code(c *codec.Coder) {
 	codec.String(c, &r.Endpoint)
 	codec.Int(c, &r.Windows.First)
 	codec.Int(c, &r.Windows.Last)
-	codec.Flags(c, &r.IsFinal, &r.IsListening)
+	codec.Flags(c, &r.IsFinal, &r.IsListening, &r.HasRequestedCell)
+	codec.Uint(c, &r.RequestedCell)
+	codec.Uint(c, &r.Cell)
 }
