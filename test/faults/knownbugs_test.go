@@ -4,8 +4,6 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
-
 	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
@@ -29,13 +27,6 @@ func TestSimultaneousBurstsMeetTheirDeadlines(t *testing.T) {
 
 func TestRepeatedLeaderPausesDelayNoRequest(t *testing.T) {
 	knownbug.ExpectIntermittentFailure(t, idleCores, assertNoPromiseFails(getBugScenarioPath("leader-pauses")))
-}
-
-func TestStarvedShardRefusesNoInFloorRequestAsOverloaded(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "in some runs on a busy machine", func(t *testing.T) {
-		run := runBench(t, "testdata/starved-shard.yaml")
-		assert.Zero(t, run.Answers["429 overloaded"], "an in-floor request was taken for a best-effort one")
-	})
 }
 
 func TestStarvedGatewayDelaysNoContract(t *testing.T) {

@@ -28,6 +28,9 @@ func TestShardWithoutTimeForItsFloorsRefusesExplicitlyAndRecoversInASecond(t *te
 	run := runBench(t, filepath.Join("testdata", "starved-shard.yaml"))
 	run.assertOnlyThesePromisesMayFail("P1", "P7")
 	run.assertAnswered("503 guard_unavailable")
+	for _, phase := range run.Phases { // Half of the windows get more requests than the floor, and those are best-effort.
+		assert.Zero(t, phase.InFloorOverloaded, "an in-floor request was refused as a best-effort one in %s", phase.Name)
+	}
 	recovered := run.Phases[len(run.Phases)-1]
 	assert.Equal(t, "recovered", recovered.Name)
 	assert.Zero(t, recovered.MissedFloors)

@@ -43,12 +43,36 @@ func (s *session) hasLookupBacklog() bool {
 	return len(s.pending.lookups) > s.credit.getLookupRoom(len(s.pending.bestEffort)) && !s.isStalled()
 }
 
-// shedStaleLookups sheds the requests whose lookups would time out, because the credit has fallen since they began.
+// hasStandingLookupBacklog reports whether lookups have waited for credit for getCreditWait, without as long a gap.
+// A shorter backlog is that of a burst or of a new leader, whose credit is still growing.
+func (m *Machine) hasStandingLookupBacklog(s *session) bool {
+	wait := m.getCreditWait()
+	return s.lookupBacklog.last-s.lookupBacklog.first >= wait && m.uptime-s.lookupBacklog.last <= wait
+}
+
+// shedStaleLookups sheds the requests whose lookups would time out behind a backlog.
 func (m *Machine) shedStaleLookups(s *session) {
-	s.pending.lookups = slices.DeleteFunc(s.pending.lookups, func(request *Request) bool {
-		isWaiting := request.phase == phaseUndecided && request.session == s
-		if !isWaiting || request.deadline-m.now > m.getCreditWait() {
-			return !isWaiting
+	if !s.hasLookupBacklog() {
+		return
+	}
+	wait, wasStanding := m.getCreditWait(), m.hasStandingLookupBacklog(s)
+	if m.uptime-s.lookupBacklog.last > wait {
+		s.lookupBacklog.first = m.uptime
+	}
+	s.lookupBacklog.last = m.uptime
+	waiting := slices.DeleteFunc(s.pending.lookups, func(request *Request) bool {
+		return request.phase != phaseUndecided || request.session != s
+	})
+	if !wasStanding && m.hasStandingLookupBacklog(s) { // The limit now applies, also to those that began without it.
+		for _, request := range waiting {
+			request.releaseQuota()
+		}
+	}
+	isLeaderPrompt := s.credit.getDelay(m.uptime) <= wait
+	s.pending.lookups = slices.DeleteFunc(waiting, func(request *Request) bool {
+		if isStale := isLeaderPrompt && request.deadline-m.now <= wait; !isStale &&
+			(request.quota != nil || m.startKeyLookup(request)) {
+			return false
 		}
 		request.lookup = lookupNone // Its key stays unchecked.
 		m.finishRequest(request, EndShed)
@@ -56,10 +80,13 @@ func (m *Machine) shedStaleLookups(s *session) {
 	})
 }
 
-// getLookupQuotaLimit returns the count of lookups that the credit lets the leader answer in half of DecisionTimeout,
-// or in half of the time that a late request has left behind a backlog. They are sent in order, so behind a longer
-// queue every tenant's would time out.
+// getLookupQuotaLimit returns, under a standing backlog, the count of lookups that the credit lets the leader answer in
+// half of DecisionTimeout, or in half of the time that a late request has left. They are sent in order, so behind a
+// longer queue every tenant's would time out.
 func (m *Machine) getLookupQuotaLimit(s *session, request *Request) int {
+	if !m.hasStandingLookupBacklog(s) {
+		return maxQuota
+	}
 	timeout := m.config.DecisionTimeout
 	if timeLeft := request.deadline - m.now; timeLeft < timeout/2 && s.hasLookupBacklog() {
 		timeout = timeLeft

@@ -56,6 +56,8 @@ type session struct {
 	attemptQuota, lookupQuota quota
 	// backloggedUntil ends the time in which few best-effort attempts may wait for credit.
 	backloggedUntil time.Duration
+	// lookupBacklog has the uptimes of the latest backlog of key lookups.
+	lookupBacklog timeSpan
 	// weight is the last ShardReply.Weight.
 	weight int
 	// oldestUndecided is the undecided attempt with the earliest arrival at this tick, or nil.
@@ -229,6 +231,7 @@ func (m *Machine) tickSession(s *session) {
 		}
 		return
 	}
+	m.shedStaleLookups(s)
 	m.shedStaleAttempts(s)
 	// The bodies of attempts that time out while they wait must not be retained.
 	m.dropUnsendableAttempts(s, &s.pending.inFloor)

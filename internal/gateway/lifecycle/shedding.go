@@ -164,9 +164,6 @@ func (m *Machine) shedStaleAttempts(s *session) {
 	if s.isStalled() || s.credit.getDelay(m.uptime) > wait {
 		return
 	}
-	if s.hasLookupBacklog() {
-		m.shedStaleLookups(s)
-	}
 	for list := &s.pending.bestEffort; s.isWaitingForCredit(); (*list)[0], *list = nil, (*list)[1:] {
 		request := (*list)[0]
 		if request.phase != phaseUndecided || request.session != s {

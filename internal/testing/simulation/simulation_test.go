@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
 	"github.com/floorguard/floorguard/internal/testing/simulation"
 )
 
@@ -33,18 +32,13 @@ var (
 
 // runSeeds runs the scenarios of the selected seeds, and returns the sums of their results.
 // It omits knownBugSeeds, each of which another test must run as an expected failure.
-func runSeeds(
-	t *testing.T, drawScenario func(seed uint64) simulation.Scenario, knownBugSeeds ...uint64,
-) (total simulation.Result) {
+func runSeeds(t *testing.T, drawScenario func(seed uint64) simulation.Scenario) (total simulation.Result) {
 	t.Helper()
 	defer debug.SetGCPercent(debug.SetGCPercent(800)) // The live heap is a few megabytes for each core.
 	var mutex sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		if slices.Contains(knownBugSeeds, seed) {
-			continue
-		}
 		group.Go(func() error {
 			scenario := drawScenario(seed)
 			if *trace {
@@ -117,19 +111,8 @@ func TestTokenBalancesThroughFailoversAndMoves(t *testing.T) {
 	}
 }
 
-// shedRetrySeed is the seed of DrawLimitScenario in which a gateway sheds a retry without a key lookup.
-const shedRetrySeed = 93
-
-func TestRetryReachesItsTicketJustAfterAFault(t *testing.T) {
-	knownbug.ExpectFailure(t, "is shed, and does not reach the ticket", func(t *testing.T) {
-		if violation := simulation.Run(simulation.DrawLimitScenario(shedRetrySeed)).Violation; violation != nil {
-			t.Errorf("seed %d: %v", shedRetrySeed, violation)
-		}
-	})
-}
-
 func TestLimitsAreExactAndUndercutNoFloor(t *testing.T) {
-	total := runSeeds(t, simulation.DrawLimitScenario, shedRetrySeed)
+	total := runSeeds(t, simulation.DrawLimitScenario)
 	if *seedCount >= 100 {
 		assert.Greater(t, total.Refusals[protocol.CodeRateLimited], total.Requests/20)
 	}

@@ -95,8 +95,10 @@ type PhaseResult struct {
 	Assured   int64  `json:"assured"`
 	Completed int64  `json:"completed"`
 	// MissedFloors counts tenant-seconds, and MissedRequests the admissions that they lacked.
-	MissedFloors      int64  `json:"missed_floors"`
-	MissedRequests    int64  `json:"missed_requests"`
+	MissedFloors   int64 `json:"missed_floors"`
+	MissedRequests int64 `json:"missed_requests"`
+	// InFloorOverloaded counts the overloaded answers of each window beyond the requests that exceeded its floor.
+	InFloorOverloaded int64  `json:"in_floor_overloaded"`
 	OnTime            OnTime `json:"on_time"`
 	WorstTenant       string `json:"worst_tenant"`
 	WorstTenantOnTime OnTime `json:"worst_tenant_on_time"`

@@ -412,3 +412,16 @@ func detachStream(attempt *history.Attempt) {
 	attempt.State = history.StateUnknown
 	attempt.Code = history.CodeGuardUnavailable
 }
+
+func TestOnlyOverloadedAnswersWithinTheFloorCountAsInFloor(t *testing.T) {
+	f := newFixture()
+	f.addWindow(5, 9)
+	for range 3 { // The floor is 10.
+		f.addRefusal(acme, getTime(5.99), history.CodeOverloaded)
+	}
+	var count int64
+	for _, phase := range f.check(t).Phases {
+		count += phase.InFloorOverloaded
+	}
+	assert.EqualValues(t, 1, count)
+}

@@ -183,6 +183,7 @@ func (t *aggregate) checkWindows(report *Report) {
 				report.Phases[t.run.FindPhase(start)].MissedRequests += int64(missed)
 				report.Tenants[key.tenant].MissedFloors++
 			}
+			report.Phases[t.run.FindPhase(start)].InFloorOverloaded += int64(max(counts.overloaded-aboveFloorCount, 0))
 			if counts.shortfall > 0 {
 				reportWindow(ruleFalseShortfall, 1, "capacity_shortfall while capacity covered the floors")
 			}
