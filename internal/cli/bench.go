@@ -23,7 +23,7 @@ type benchFlags struct {
 	scenarioFile, traceFile, clusterFile, outputDirectory string
 	backendURL, protocol                                  string
 	generatorNice                                         int
-	json                                                  bool
+	json, tls                                             bool
 }
 
 func (f *benchFlags) addScenarioFlags(command *cobra.Command) {
@@ -33,6 +33,7 @@ func (f *benchFlags) addScenarioFlags(command *cobra.Command) {
 		StringVar(&f.traceFile, "trace", "", "CSV or JSON Lines `file`, plain or gzip, "+
 			"for the scenario's groups that use a trace")
 	command.Flags().StringVar(&f.protocol, "protocol", "", "http1 or http2, instead of the scenario's client.protocol")
+	command.Flags().BoolVar(&f.tls, "tls", false, "set the scenario's client.tls")
 }
 
 func (f *benchFlags) addJSONFlag(command *cobra.Command) {
@@ -56,6 +57,9 @@ func (f *benchFlags) loadScenario() (*scenario.Scenario, error) {
 	s, err := scenario.Load(f.scenarioFile, f.traceFile)
 	if err == nil && protocol != "" {
 		s.Client.Protocol = protocol
+	}
+	if err == nil && f.tls {
+		s.Client.TLS = true
 	}
 	return s, err
 }

@@ -1,6 +1,7 @@
 package ops
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,8 @@ var Client = &http.Client{Transport: &http.Transport{DisableKeepAlives: true, Di
 type Request struct {
 	// Method is GET if empty. APIKey and Body are optional.
 	Method, URL, APIKey, Body string
+	// Client replaces the package's Client, unless it is nil.
+	Client *http.Client
 }
 
 // Call returns the body of the response. A status other than 2xx is an error.
@@ -31,7 +34,7 @@ func Call(ctx context.Context, timeout time.Duration, r Request) ([]byte, error)
 	if r.APIKey != "" {
 		request.Header.Set("Authorization", "Bearer "+r.APIKey)
 	}
-	response, err := Client.Do(request)
+	response, err := cmp.Or(r.Client, Client).Do(request)
 	if err != nil {
 		return nil, err
 	}

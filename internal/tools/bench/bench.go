@@ -82,6 +82,9 @@ func (b *Bench) runAndCollect(ctx context.Context, s *scenario.Scenario) (err er
 	if s.Client.Balancer != scenario.BalancerNone && s.Client.Protocol == scenario.ProtocolHTTP2 {
 		return errors.New("client.balancer needs protocol http1: the HAProxy configuration refuses HTTP/2")
 	}
+	if s.Client.TLS && (b.Cluster != nil || s.Client.Balancer != scenario.BalancerNone) {
+		return errors.New("client.tls excludes client.balancer and --cluster, whose gateway URLs decide whether TLS is used")
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if err := b.createDirectory(s); err != nil {
@@ -125,7 +128,7 @@ func (b *Bench) startCluster(ctx context.Context, s *scenario.Scenario) (*devclu
 		Zones: shape.Zones, Workers: shape.Workers, WorkersPerProcess: shape.WorkersPerProcess,
 		Slots: shape.Slots, CapacityRPS: shape.CapacityRPS, ServiceTimeMS: shape.ServiceTimeMs, Backend: b.Backend,
 		AllowSharedCache: b.AllowSharedCache, Batching: shape.Batching, CapacityTokens: shape.CapacityTokens,
-		HasSuccessors:  s.ReplacesWorkers(),
+		HasSuccessors: s.ReplacesWorkers(), GatewayTLS: s.Client.TLS,
 		ExtraArguments: shape.Arguments, ExtraEnvironment: shape.Environment, ExecutionLogs: true, Warnings: b.Progress,
 	}
 	if err := b.tuneOversubscribedCluster(ctx, &options); err != nil {

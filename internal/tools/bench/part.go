@@ -170,6 +170,7 @@ func Generate(ctx context.Context, directory string, index int, output io.Writer
 		Index:          index,
 		GatewayURLs:    plan.GatewayURLs,
 		APIKeys:        plan.APIKeys,
+		AuthorityPEM:   plan.AuthorityPEM,
 		Directory:      directory,
 		ReportProgress: func(progress generator.Progress) { writeErr = cmp.Or(writeErr, encoder.Encode(progress)) },
 	})

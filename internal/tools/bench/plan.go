@@ -37,6 +37,8 @@ type plan struct {
 	Scenario    *scenario.Scenario `json:"scenario"`
 	GatewayURLs []string           `json:"gateway_urls"`
 	APIKeys     []string           `json:"api_keys"`
+	// AuthorityPEM is the certificate of the cluster's authority.
+	AuthorityPEM []byte `json:"authority_pem"`
 }
 
 func readPlan(directory string) (*history.Run, *plan, error) {
@@ -173,6 +175,9 @@ func (b *Bench) writePlan(ctx context.Context, s *scenario.Scenario, parts Parts
 	run.Parts = parts.Load + parts.FaultsOnly
 	run.Generators = parts.Load * s.Client.Generators
 	p := plan{Scenario: s}
+	if p.AuthorityPEM, err = os.ReadFile(b.Cluster.CAFile); err != nil {
+		return err
+	}
 	for _, gateway := range b.Cluster.ListNodes(pki.RoleGateway) {
 		run.Gateways = append(run.Gateways, gateway.Name)
 		p.GatewayURLs = append(p.GatewayURLs, gateway.URL)

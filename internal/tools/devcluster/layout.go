@@ -122,6 +122,12 @@ func (l layout) buildNode(role pki.Role, index int, nameSuffix string) clusterfi
 		)
 	case pki.RoleGateway:
 		node.URL = "http://" + node.Address
+		if l.options.GatewayTLS {
+			node.URL = "https://" + node.Address
+			credentials := l.getPath(name, provision.CredentialsDirectoryName)
+			argv = append(argv, "--tls-cert", filepath.Join(credentials, pki.CertificateFileName),
+				"--tls-key", filepath.Join(credentials, pki.KeyFileName))
+		}
 		argv = append(argv, "--guards", l.joinAddresses(pki.RoleGuard))
 	case pki.RoleWorker:
 		argv = append(argv, "--data-dir", l.getPath(name, provision.DataDirectoryName))

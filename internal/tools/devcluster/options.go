@@ -75,6 +75,8 @@ type Options struct {
 	// ExecutionLogs makes each worker process record its executions, which the checker needs. It is
 	// off because the files grow with every request; bench sets it (journal/switches.md).
 	ExecutionLogs bool
+	// GatewayTLS makes the gateways serve https, with their node certificates.
+	GatewayTLS bool
 	// HasSuccessors prepares a successor for each worker process, which StartSuccessor starts.
 	HasSuccessors bool
 	// ExtraArguments and ExtraEnvironment (NAME=VALUE) are keyed by role or by node name. A node's

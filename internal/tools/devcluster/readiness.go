@@ -2,8 +2,12 @@ package devcluster
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
+	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -62,15 +66,8 @@ func (c *Cluster) waitUntilServing(ctx context.Context, tenants *config.TenantsF
 	})); err != nil {
 		return err
 	}
-	for _, gateway := range c.file.ListNodes(pki.RoleGateway) {
-		if newestKey == "" {
-			break
-		}
-		if err := c.waitUntil(
-			ctx,
-			gateway.Name,
-			func() error { return probeURL(ctx, gateway.URL+"/v1/models", newestKey) },
-		); err != nil {
+	if newestKey != "" {
+		if err := c.waitForKey(ctx, newestKey); err != nil {
 			return err
 		}
 	}
@@ -84,6 +81,26 @@ func (c *Cluster) waitUntilServing(ctx context.Context, tenants *config.TenantsF
 		return nil
 	})
 	return err
+}
+
+// waitForKey waits until every gateway accepts apiKey.
+func (c *Cluster) waitForKey(ctx context.Context, apiKey string) error {
+	authorityPEM, err := os.ReadFile(c.file.CAFile)
+	if err != nil {
+		return err
+	}
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(authorityPEM)
+	client := &http.Client{
+		Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{RootCAs: roots}},
+	}
+	for _, gateway := range c.file.ListNodes(pki.RoleGateway) {
+		request := ops.Request{URL: gateway.URL + "/v1/models", APIKey: apiKey, Client: client}
+		if err := c.waitUntil(ctx, gateway.Name, func() error { return sendProbe(ctx, request) }); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // createMissingKeys leaves one valid key for each tenant in the saved state. It returns the newest key
@@ -121,7 +138,8 @@ func (c *Cluster) createMissingKeys(ctx context.Context, client *admin.Client, t
 
 func (c *Cluster) waitForNodes(ctx context.Context, nodes []clusterfile.Node) error {
 	for _, node := range nodes {
-		if err := c.waitUntil(ctx, node.Name, func() error { return probeURL(ctx, node.OpsURL+"/readyz", "") }); err != nil {
+		request := ops.Request{URL: node.OpsURL + "/readyz"}
+		if err := c.waitUntil(ctx, node.Name, func() error { return sendProbe(ctx, request) }); err != nil {
 			return err
 		}
 	}
@@ -179,8 +197,8 @@ func (c *Cluster) waitUntil(ctx context.Context, subject string, check func() er
 	}
 }
 
-// probeURL returns nil if a GET request, with apiKey if that is not empty, yields status 200.
-func probeURL(ctx context.Context, url, apiKey string) error {
-	_, err := ops.Call(ctx, probeTimeout, ops.Request{URL: url, APIKey: apiKey})
+// sendProbe returns nil if the request yields status 200.
+func sendProbe(ctx context.Context, request ops.Request) error {
+	_, err := ops.Call(ctx, probeTimeout, request)
 	return err
 }

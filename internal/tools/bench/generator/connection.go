@@ -1,6 +1,8 @@
 package generator
 
 import (
+	"cmp"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -22,42 +24,41 @@ const idleTimeout = 30 * history.Second
 
 // pool holds the idle connections to one gateway, the most recently used last.
 type pool struct {
-	host    string
-	family  int
-	address unix.Sockaddr
-	idle    []*connection
+	scheme, host string
+	family       int
+	address      unix.Sockaddr
+	idle         []*connection
 	// sessions are the HTTP/2 connections, busy or not.
 	sessions []*connection
 	// isLoopback says that address is in 127.0.0.0/8.
 	isLoopback bool
+	// tlsConfig is nil for plaintext.
+	tlsConfig *tls.Config
 }
 
-func newPool(gatewayURL string) (*pool, error) {
+func newPool(gatewayURL string, tlsConfig *tls.Config) (*pool, error) {
 	parsed, err := url.Parse(gatewayURL)
-	if err != nil || parsed.Scheme != "http" {
-		return nil, fmt.Errorf(
-			"gateway URL %q must have the form http://HOST:PORT: the generator does not speak TLS",
-			gatewayURL,
-		)
+	if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" {
+		return nil, fmt.Errorf("gateway URL %q must have the form http://HOST:PORT or https://HOST:PORT", gatewayURL)
 	}
 	address, err := net.ResolveTCPAddr("tcp", parsed.Host)
 	if err != nil {
 		return nil, fmt.Errorf("gateway URL %q: %w", gatewayURL, err)
 	}
-	ip := address.AddrPort().Addr().Unmap()
-	if ip.Is4() {
-		return &pool{
-			host:       parsed.Host,
-			family:     unix.AF_INET,
-			address:    &unix.SockaddrInet4{Port: address.Port, Addr: ip.As4()},
-			isLoopback: ip.IsLoopback(),
-		}, nil
+	p := &pool{scheme: parsed.Scheme, host: parsed.Host}
+	if ip := address.AddrPort().Addr().Unmap(); ip.Is4() {
+		p.family, p.address, p.isLoopback = unix.AF_INET, &unix.SockaddrInet4{
+			Port: address.Port,
+			Addr: ip.As4(),
+		}, ip.IsLoopback()
+	} else {
+		p.family, p.address = unix.AF_INET6, &unix.SockaddrInet6{Port: address.Port, Addr: ip.As16()}
 	}
-	return &pool{
-		host:    parsed.Host,
-		family:  unix.AF_INET6,
-		address: &unix.SockaddrInet6{Port: address.Port, Addr: ip.As16()},
-	}, nil
+	if parsed.Scheme == "https" {
+		p.tlsConfig = tlsConfig.Clone()
+		p.tlsConfig.ServerName = parsed.Hostname()
+	}
+	return p, nil
 }
 
 // connection is a non-blocking socket with a session, or else with at most one exchange in flight.
@@ -65,6 +66,7 @@ type connection struct {
 	descriptor int
 	pool       *pool
 	session    *session
+	tls        *tlsLayer // nil for plaintext
 	exchange   *exchange
 	// response is nil until the first byte of one has arrived.
 	response *response
@@ -76,9 +78,29 @@ type connection struct {
 	deadline int64
 }
 
+func (c *connection) hasUnsentOutput() bool {
+	return len(c.unsent) > 0 || c.tls != nil && len(c.tls.output) > 0
+}
+
+func (g *generator) isOpen(c *connection) bool { return g.connections[c.descriptor] == c }
+
+// closeIdlest closes the least recently used connection of the largest pool, and reports whether there was one.
+// Each pool grows to its gateway's longest stall, so the idle connections of all can exhaust the descriptors.
+func (g *generator) closeIdlest() bool {
+	largest := slices.MaxFunc(g.pools, func(a, b *pool) int { return cmp.Compare(len(a.idle), len(b.idle)) })
+	if len(largest.idle) == 0 {
+		return false
+	}
+	g.closeConnection(largest.idle[0], history.FailureNone)
+	return true
+}
+
 // connect starts to open a connection. Requests may be written to it at once.
 func (g *generator) connect(p *pool) (*connection, history.Failure) {
 	descriptor, err := openSocket(p.family)
+	if errors.Is(err, unix.EMFILE) && g.closeIdlest() {
+		descriptor, err = openSocket(p.family)
+	}
 	if err != nil {
 		return nil, history.FailureNotSent
 	}
@@ -106,6 +128,9 @@ func (g *generator) connect(p *pool) (*connection, history.Failure) {
 	}
 	c := &connection{descriptor: descriptor, pool: p}
 	g.connections[descriptor] = c
+	if p.tlsConfig != nil {
+		c.tls = startTLS(p.tlsConfig)
+	}
 	if g.config.Scenario.Client.Protocol == scenario.ProtocolHTTP2 {
 		g.startSession(c)
 	}
@@ -143,13 +168,20 @@ func (g *generator) send(e *exchange) {
 }
 
 func (g *generator) writeRequest(c *connection) {
-	count, err := eventloop.WriteDescriptor(c.descriptor, c.unsent)
+	output := &c.unsent
+	if c.tls != nil {
+		c.unsent, output = c.tls.encryptOutput(c.unsent), &c.tls.output
+	}
+	if len(*output) == 0 {
+		return
+	}
+	count, err := eventloop.WriteDescriptor(c.descriptor, *output)
 	if err == nil {
-		c.unsent, c.wroteRequest = c.unsent[count:], true
+		*output, c.wroteRequest = (*output)[count:], c.tls == nil || c.tls.isEstablished
 	} else if isTransient(err) || errors.Is(err, unix.ENOTCONN) {
 		err = nil
 	}
-	if pending := len(c.unsent) > 0; err == nil && pending != c.watchesWrites {
+	if pending := len(*output) > 0; err == nil && pending != c.watchesWrites {
 		c.watchesWrites, err = pending, g.poller.watchWrites(c.descriptor, pending)
 	}
 	if err != nil {
@@ -162,11 +194,17 @@ func isTransient(err error) bool { return errors.Is(err, unix.EAGAIN) || errors.
 func (g *generator) handleEvent(descriptor int, readable, writable bool) {
 	switch c := g.connections[descriptor]; {
 	case c == nil:
-	case c.session != nil && !readable:
-		g.markDirty(c)
 	case readable:
 		g.readResponse(c)
-	case writable && len(c.unsent) > 0:
+	case writable:
+		g.flushConnection(c)
+	}
+}
+
+func (g *generator) flushConnection(c *connection) {
+	if c.session != nil {
+		g.markDirty(c)
+	} else {
 		g.writeRequest(c)
 	}
 }
@@ -177,12 +215,23 @@ func (g *generator) readResponse(c *connection) {
 	if err != nil && isTransient(err) {
 		return
 	}
-	if count > 0 && c.session != nil {
-		g.readFrames(c, g.input[:count])
-		g.hasUnreadInput = g.hasUnreadInput || count == len(g.input)
+	g.hasUnreadInput = g.hasUnreadInput || count == len(g.input)
+	switch {
+	case count <= 0:
+		g.closeConnection(c, history.FailureReset)
+	case c.tls != nil:
+		g.readRecords(c, g.input[:count])
+	default:
+		g.handleInput(c, g.input[:count])
+	}
+}
+
+func (g *generator) handleInput(c *connection, data []byte) {
+	if c.session != nil {
+		g.readFrames(c, data)
 		return
 	}
-	if count <= 0 || c.exchange == nil {
+	if c.exchange == nil {
 		g.closeConnection(c, history.FailureReset)
 		return
 	}
@@ -190,14 +239,14 @@ func (g *generator) readResponse(c *connection) {
 	if c.response == nil {
 		c.response = g.acquireResponse()
 	}
-	if c.response.feed(g.input[:count]) != nil {
+	if c.response.feed(data) != nil {
 		g.closeConnection(c, history.FailureMalformed)
 		return
 	}
 	g.recordTokens(c.exchange, c.response)
 	switch {
 	case c.response.state != stateDone:
-	case c.response.closing || len(c.unsent) > 0:
+	case c.response.closing || c.hasUnsentOutput():
 		g.closeConnection(c, history.FailureNone)
 	default:
 		g.endRequest(c, history.FailureNone)
@@ -267,6 +316,9 @@ func (g *generator) closeConnection(c *connection, failure history.Failure) {
 	g.poller.forget(c.descriptor)
 	_ = unix.Close(c.descriptor) // The descriptor is released whatever the result.
 	g.connections[c.descriptor] = nil
+	if c.tls != nil {
+		c.tls.stopHandshake()
+	}
 	if failure == history.FailureReset && !c.wroteRequest {
 		failure = history.FailureConnect
 	}

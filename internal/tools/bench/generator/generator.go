@@ -7,6 +7,7 @@
 package generator
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -41,6 +42,8 @@ type Config struct {
 	Index int
 	// GatewayURLs and APIKeys are indexed like Run.Gateways and Run.Tenants.
 	GatewayURLs, APIKeys []string
+	// AuthorityPEM is trusted for https URLs, besides the system's authorities.
+	AuthorityPEM []byte
 	// Directory receives the attempts file.
 	Directory string
 	// ReportProgress is called at the end of each second of the run. It must not block.
@@ -104,6 +107,9 @@ type generator struct {
 	output, body []byte
 	lookupWait   string
 	input        [64 << 10]byte
+	plaintext    [16 << 10]byte
+	// fatalErr ends the run.
+	fatalErr error
 }
 
 // Run offers the load from Run.Start on, and returns once every attempt has ended or the drain
@@ -122,8 +128,12 @@ func Run(ctx context.Context, config Config) (err error) {
 			return err
 		}
 	}
+	tlsConfig, err := newTLSConfig(&config)
+	if err != nil {
+		return err
+	}
 	for _, gatewayURL := range config.GatewayURLs {
-		p, err := newPool(gatewayURL)
+		p, err := newPool(gatewayURL, tlsConfig)
 		if err != nil {
 			return err
 		}
@@ -175,6 +185,7 @@ func (g *generator) openConnections(ctx context.Context) error {
 			}
 			if c, _ := g.connect(p); c != nil && c.session == nil {
 				g.releaseConnection(c)
+				g.writeRequest(c) // the ClientHello, with TLS
 			}
 		}
 	}
@@ -196,7 +207,7 @@ func (g *generator) runLoop(ctx context.Context) error {
 		g.tickTime = g.getTime()
 		g.hasUnreadInput = false
 		busy, err := g.poller.poll(handleEvent)
-		if err != nil {
+		if err = cmp.Or(err, g.fatalErr); err != nil {
 			return fmt.Errorf("poll connections: %w", err)
 		}
 		sendCount := 0

@@ -3,6 +3,7 @@ package generator
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/pem"
 	"fmt"
 	"io"
 	"net/http"
@@ -78,10 +79,26 @@ func startGateway(t *testing.T, handler http.Handler) string {
 	server.Config.Protocols = new(http.Protocols)
 	server.Config.Protocols.SetHTTP1(getProtocol(t) == scenario.ProtocolHTTP1)
 	server.Config.Protocols.SetUnencryptedHTTP2(getProtocol(t) == scenario.ProtocolHTTP2)
-	server.Start()
+	server.EnableHTTP2 = getProtocol(t) == scenario.ProtocolHTTP2
+	server.Config.Protocols.SetHTTP2(server.EnableHTTP2)
+	if strings.Contains(t.Name(), tlsSuffix) {
+		server.StartTLS()
+	} else {
+		server.Start()
+	}
 	t.Cleanup(server.Close)
 	return server.URL
 }
+
+// tlsSuffix follows the protocol in the name of a subtest of TestLoad whose gateways use TLS.
+const tlsSuffix = "+tls"
+
+// getAuthorityPEM returns the certificate that every httptest server has.
+var getAuthorityPEM = sync.OnceValue(func() []byte {
+	server := httptest.NewTLSServer(nil)
+	defer server.Close()
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})
+})
 
 // runLoad offers one second of a group of two tenants, and returns the attempts of each request.
 func runLoad(
@@ -111,6 +128,7 @@ func runLoad(
 		Run:            run,
 		GatewayURLs:    gatewayURLs,
 		APIKeys:        []string{"first", "second"},
+		AuthorityPEM:   getAuthorityPEM(),
 		Directory:      directory,
 		ReportProgress: func(Progress) {},
 	}))
@@ -125,12 +143,12 @@ func runLoad(
 
 // getProtocol returns the protocol of a subtest of TestLoad.
 func getProtocol(t *testing.T) scenario.Protocol {
-	return scenario.Protocol(strings.Split(t.Name(), "/")[1])
+	return scenario.Protocol(strings.TrimSuffix(strings.Split(t.Name(), "/")[1], tlsSuffix))
 }
 
 func TestLoad(t *testing.T) {
-	for _, protocol := range []scenario.Protocol{scenario.ProtocolHTTP1, scenario.ProtocolHTTP2} {
-		t.Run(string(protocol), func(t *testing.T) {
+	for _, name := range []string{"http1", "http2", "http1" + tlsSuffix, "http2" + tlsSuffix} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			t.Run("EveryBehaviorFollowsItsTicketToTheOutcome", testEveryBehaviorFollowsItsTicketToTheOutcome)
 			t.Run("KeylessRetryIsANewRequest", testKeylessRetryIsANewRequest)

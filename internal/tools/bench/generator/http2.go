@@ -95,7 +95,7 @@ func (g *generator) markDirty(c *connection) {
 func (g *generator) flushSessions() {
 	for _, c := range g.dirtySessions {
 		c.session.isDirty = false
-		if g.connections[c.descriptor] == c {
+		if g.isOpen(c) {
 			g.writeFrames(c)
 		}
 	}
@@ -132,7 +132,7 @@ func (g *generator) sendStream(e *exchange, p *pool, deadline int64) {
 	head, body, _ := bytes.Cut(g.encodeRequest(e), []byte("\r\n\r\n"))
 	_ = s.framer.WriteHeaders(http2.HeadersFrameParam{
 		StreamID:      next.id,
-		BlockFragment: s.encodeHead(string(head)),
+		BlockFragment: s.encodeHead(p.scheme, string(head)),
 		EndStream:     len(body) == 0,
 		EndHeaders:    true,
 	})
@@ -145,13 +145,13 @@ func (g *generator) sendStream(e *exchange, p *pool, deadline int64) {
 }
 
 // encodeHead converts the head of encodeRequest, whose first header is Host, to a header block.
-func (s *session) encodeHead(head string) []byte {
+func (s *session) encodeHead(scheme, head string) []byte {
 	s.head.Reset()
 	writeField := func(name, value string) { _ = s.encoder.WriteField(hpack.HeaderField{Name: name, Value: value}) }
 	method, head, _ := strings.Cut(head, " ")
 	path, head, _ := strings.Cut(head, " HTTP/1.1\r\nHost")
 	writeField(":method", method)
-	writeField(":scheme", "http")
+	writeField(":scheme", scheme)
 	writeField(":path", path)
 	for line := range strings.SplitSeq(head, "\r\n") {
 		if name, value, _ := strings.Cut(line, ": "); name == "" {

@@ -58,7 +58,7 @@ var ErrBackendRequired = errors.New(
 // Protocol is the version of HTTP that the generators speak.
 type Protocol string
 
-// The protocols. HTTP/2 is in plaintext, with prior knowledge.
+// The protocols. Without TLS, HTTP/2 starts with prior knowledge.
 const (
 	ProtocolHTTP1 Protocol = "http1"
 	ProtocolHTTP2 Protocol = "http2"
@@ -79,6 +79,8 @@ const (
 type Client struct {
 	Protocol Protocol `yaml:"protocol"`
 	Balancer Balancer `yaml:"balancer"`
+	// TLS makes the gateways of the scenario's own cluster serve https.
+	TLS bool `yaml:"tls"`
 	// Generators is the number of processes on each machine.
 	Generators int `yaml:"generators"`
 	// Connections is the number that each generator opens to each gateway before the run; at most 1 over HTTP/2.
