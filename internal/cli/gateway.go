@@ -122,7 +122,7 @@ func newGatewayCommand() *cobra.Command {
 		if config.Address, err = net.ResolveTCPAddr("tcp", *address); err != nil {
 			return fmt.Errorf("--listen: %w", err)
 		}
-		config.Credentials = environment.Credentials
+		config.Credentials, config.Versions = environment.Credentials, environment.Versions
 		config.Logger = environment.Logger
 		config.Ops = environment.Ops
 		config.Name, config.EnableFaultInjection = environment.Name, environment.EnableFaultInjection

@@ -92,7 +92,7 @@ func newGuardCommand() *cobra.Command {
 			return errors.New("--segment-bytes must be from 65536 to 67108864")
 		}
 		config.Name = environment.Name
-		config.Credentials = environment.Credentials
+		config.Credentials, config.Versions = environment.Credentials, environment.Versions
 		config.Logger = environment.Logger
 		if err := heapmemory.PrepareHeap(ctx); err != nil {
 			config.Logger.Warn("the heap has no huge pages, so peers detect a crash later", "error", err)

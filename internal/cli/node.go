@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/ops"
 	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/net/transport"
@@ -48,6 +49,8 @@ type nodeEnvironment struct {
 	Name        string
 	Logger      *slog.Logger
 	Credentials *pki.Credentials
+	// Versions stops the node if its release is too old for the cluster.
+	Versions *transport.VersionTracker
 	// Ops is already being served, and stays up until the role's function returns.
 	Ops                  *ops.Server
 	EnableFaultInjection bool
@@ -129,7 +132,10 @@ func (f *nodeFlags) runRole(
 	run func(ctx context.Context, node *nodeEnvironment) error,
 ) error {
 	node.Logger.Info("node starting", "version", getVersion(), "gomaxprocs", runtime.GOMAXPROCS(0))
-	group, ctx := errgroup.WithContext(ctx)
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	node.Versions = &transport.VersionTracker{NodeName: node.Name, Release: getVersion(), HandleTooOld: stop}
+	group, groupContext := errgroup.WithContext(ctx)
 	opsContext, stopOps := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopOps()
 	if f.opsAddress != "" {
@@ -137,9 +143,13 @@ func (f *nodeFlags) runRole(
 	}
 	group.Go(func() error {
 		defer stopOps()
-		return run(ctx, node)
+		return run(groupContext, node)
 	})
-	return group.Wait()
+	err := group.Wait()
+	if tooOld, isTooOld := errors.AsType[*codec.TooOldError](context.Cause(ctx)); isTooOld {
+		return tooOld
+	}
+	return err
 }
 
 func (f *nodeFlags) buildEnvironment(logOutput io.Writer) (*nodeEnvironment, error) {

@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
+
+	"github.com/floorguard/floorguard/internal/net/codec"
 )
 
 func init() { registerCommand(newVersionCommand) }
@@ -19,11 +21,12 @@ func newVersionCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			_, err := fmt.Fprintf(
 				command.OutOrStdout(),
-				"floorguard %s %s %s/%s\n",
+				"floorguard %s %s %s/%s, cluster versions up to %d\n",
 				getVersion(),
 				runtime.Version(),
 				runtime.GOOS,
 				runtime.GOARCH,
+				codec.NewestClusterVersion,
 			)
 			return err
 		},

@@ -126,7 +126,7 @@ func newWorkerCommand() *cobra.Command {
 
 	command.RunE = node.wrapRun(func(ctx context.Context, node *nodeEnvironment) (err error) {
 		config.Name = node.Name
-		config.Credentials = node.Credentials
+		config.Credentials, config.Versions = node.Credentials, node.Versions
 		config.Logger = node.Logger
 		config.Ops, config.EnableFaultInjection = node.Ops, node.EnableFaultInjection
 		config.Simulator.ServiceTime = time.Duration(*serviceTime * float64(time.Millisecond))

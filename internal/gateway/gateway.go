@@ -73,6 +73,7 @@ type Config struct {
 	// DiscoveredGuards is transport.NewEpochError.DiscoveredGuards of the previous run, if any.
 	DiscoveredGuards []string
 	Credentials      *pki.Credentials
+	Versions         *transport.VersionTracker // optional
 	Logger           *slog.Logger
 	Ops              *ops.Server
 	// Unreported is EpochEndError.Unreported of the previous run, if any.
@@ -307,6 +308,7 @@ func newGateway(peers context.Context, config Config, endpoint string) (*gateway
 			Incarnation: (transport.NewIncarnation() >> 1).WithNameTag(config.Name), // The lowest bit is not random.
 			Logger:      config.Logger,
 			Lineage:     transport.NewFollowerTracker(),
+			Versions:    config.Versions,
 		},
 	}
 	hostName, _, _ := strings.Cut(endpoint, " ")

@@ -1,7 +1,6 @@
 package guard
 
 import (
-	"fmt"
 	"io"
 	"sync/atomic"
 	"time"
@@ -24,10 +23,10 @@ func newControlHost(node *Node) *controlHost {
 	return &controlHost{replica: newReplica(), node: node, appliedAt: -time.Hour}
 }
 
-func (h *controlHost) Apply(index uint64, data []byte) {
+func (h *controlHost) Apply(index uint64, data []byte) error {
 	applied, err := control.ApplyEntry(h.node.GetCatalog(), data)
 	if err != nil {
-		panic(fmt.Sprintf("control log entry %d cannot be read by this release: %v", index, err))
+		return err
 	}
 	if applied.Violation != nil {
 		h.node.correctedChanges.Add(1)
@@ -40,6 +39,7 @@ func (h *controlHost) Apply(index uint64, data []byte) {
 	if leadership := h.leadership.Load(); leadership != nil {
 		leadership.applied <- next
 	}
+	return nil
 }
 
 // publishCatalog raises the handshake's epoch before it publishes next. A gateway of an earlier epoch must never
@@ -49,6 +49,7 @@ func (h *controlHost) publishCatalog(next *catalog.Catalog, frame protocol.Frame
 		h.node.config.Credentials.Revocations.Add(next.Revocations)
 	}
 	h.node.endpoint.Lineage.RaiseEpoch(next.Restore.Epoch)
+	h.node.endpoint.GetVersions().Set(next.ClusterVersion)
 	h.node.router.Catalog.Publish(next, frame, payload)
 }
 

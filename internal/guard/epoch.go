@@ -145,7 +145,7 @@ func (n *Node) callControlLeader(
 		if err != nil {
 			return err
 		}
-		return transport.SendCall(ctx, stream, message)
+		return n.endpoint.SendCall(ctx, stream, message)
 	}
 	_, _, err := n.ExecuteControl(ctx, 0, command)
 	return err

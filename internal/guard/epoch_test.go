@@ -6,6 +6,7 @@ import (
 	"net"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/net/codec"
@@ -53,7 +54,7 @@ func TestGatewayNeverReceivesCatalogOfLaterEpoch(t *testing.T) {
 
 		change := &catalog.Change{Version: uint64(epoch), Restore: catalog.Restore{Epoch: epoch}}
 		if encoded := codec.Append(nil, change); epoch%2 == 0 {
-			node.control.Apply(uint64(epoch), encoded)
+			assert.NoError(t, node.control.Apply(uint64(epoch), encoded))
 		} else {
 			require.NoError(t, node.control.Restore(bytes.NewReader(encoded)))
 		}

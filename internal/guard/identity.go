@@ -79,7 +79,8 @@ func Bootstrap(dataDirectory string, self protocol.MemberID, genesis Genesis) er
 		Group: protocol.ControlGroup,
 		Self:  self,
 		FirstEntry: codec.Append(nil, &catalog.Change{
-			Version: 1,
+			ClusterVersion: codec.NewestClusterVersion,
+			Version:        1,
 			Settings: []catalog.Settings{
 				genesis.Settings,
 			},
@@ -215,7 +216,7 @@ func joinCluster(ctx context.Context, config *Config, addresses []string) (*iden
 	}
 	config.Logger.Warn("the data directory has no identity; asking peers for the member list", "peers", addresses)
 	// The endpoint sends no lineage, so only the guards that have adopted the cluster ID answer.
-	endpoint := &transport.Endpoint{Credentials: config.Credentials, Logger: config.Logger}
+	endpoint := &transport.Endpoint{Credentials: config.Credentials, Logger: config.Logger, Versions: config.Versions}
 	for {
 		current := fetchCatalog(ctx, endpoint, addresses)
 		if member := current.FindMember(config.Name); member != nil {
@@ -264,7 +265,7 @@ func fetchCatalogFrom(ctx context.Context, endpoint *transport.Endpoint, address
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, conn.Close)()
-	conn.Send(protocol.FrameSubscribe, transport.Raw(nil))
+	conn.Send(protocol.FrameSubscribe, new(protocol.Subscribe))
 	for {
 		frame, payload, err := conn.Read()
 		if err != nil {

@@ -54,6 +54,7 @@ type Config struct {
 	// SegmentBytes is the log size at which a segment is sealed, or 0 for the default.
 	SegmentBytes int64
 	Credentials  *pki.Credentials
+	Versions     *transport.VersionTracker // optional
 	Logger       *slog.Logger
 }
 
@@ -131,8 +132,10 @@ func runNode(ctx context.Context, config Config, identity *identity, serve func(
 			Incarnation: protocol.Incarnation(identity.Self),
 			Logger:      config.Logger,
 			Lineage:     transport.NewGuardTracker(identity.Genesis),
+			Versions:    config.Versions,
 		},
 	}
+	n.endpoint.GetVersions().Set(0) // Only the catalog raises it, since a peer may have a history that a restore replaces.
 	if identity.ClusterID != "" {
 		n.startServing()
 	}

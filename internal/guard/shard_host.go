@@ -104,16 +104,15 @@ func (h *shardHost) close() {
 	h.learner.Close()
 }
 
-func (h *shardHost) Apply(index uint64, data []byte) {
+func (h *shardHost) Apply(index uint64, data []byte) error {
 	h.stateMutex.Lock()
 	defer h.stateMutex.Unlock()
 	h.updateStartTimeLocked()
 	if leadership := h.leadership.Load(); leadership != nil {
-		h.state.Apply(index, data, leadership.Leadership)
-		return
+		return h.state.Apply(index, data, leadership.Leadership)
 	}
-	h.state.Apply(index, data, nil)
-	h.restartTakeoverTimerLocked()
+	defer h.restartTakeoverTimerLocked()
+	return h.state.Apply(index, data, nil)
 }
 
 // updateStartTimeLocked sets the state's start time to the cluster time of openedAt. Until the clock is

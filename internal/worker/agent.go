@@ -69,6 +69,7 @@ func newAgent(config *Config, loop *eventloop.Loop) *agent {
 			Logger:      config.Logger,
 			Loop:        loop,
 			Lineage:     transport.NewFollowerTracker(),
+			Versions:    config.Versions,
 		},
 	}
 }

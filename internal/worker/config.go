@@ -12,6 +12,7 @@ import (
 	"github.com/floorguard/floorguard/internal/net/ops"
 	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/net/transport"
 	"github.com/floorguard/floorguard/internal/worker/backend"
 	"github.com/floorguard/floorguard/internal/worker/core"
 	"github.com/floorguard/floorguard/internal/worker/simulator"
@@ -59,6 +60,7 @@ type Config struct {
 	CoalesceInterval time.Duration
 
 	Credentials          *pki.Credentials
+	Versions             *transport.VersionTracker // optional
 	Logger               *slog.Logger
 	Ops                  *ops.Server
 	EnableFaultInjection bool

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/guard/control"
@@ -79,10 +78,7 @@ func listGatewayWarnings(silent catalog.Gateways) []string {
 	if len(names) == 0 {
 		return nil
 	}
-	list := strings.Join(names[:min(len(names), maxListedGateways)], ", ")
-	if len(names) > maxListedGateways {
-		list += fmt.Sprintf(" and %d more", len(names)-maxListedGateways)
-	}
+	list := formatNameList(names, maxListedGateways)
 	return []string{"counts and reports are incomplete while these gateways send no counts: " + list +
 		`; reconnect each, or run "floorguard gateway retire NAME" if it no longer runs`}
 }

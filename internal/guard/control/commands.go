@@ -19,6 +19,8 @@ const MaxShards = 256
 // reservations are recomputed, and changes nothing.
 func Preview(current *catalog.Catalog, now protocol.Time, command Command) (*catalog.Catalog, error) {
 	change := catalog.Change{
+		ClusterVersion: current.ClusterVersion,
+
 		Version:      current.Version + 1,
 		Time:         max(now, current.Time),
 		LastWorkerID: current.LastWorkerID,

@@ -106,6 +106,8 @@ func (l *Leader) Step(
 ) (*catalog.Change, error) {
 	current := l.catalog
 	base := catalog.Change{
+		ClusterVersion: current.ClusterVersion,
+
 		Version:   current.Version + 1,
 		Time:      max(now, current.Time).Add(l.ClockStep),
 		RenewedAt: current.RenewedAt,

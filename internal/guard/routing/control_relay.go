@@ -26,6 +26,7 @@ type RelayedFrame struct {
 
 // Code implements codec.Codable.
 func (f *RelayedFrame) Code(c *codec.Coder) {
+	codec.BeginMessage(c)
 	codec.Uint(c, &f.From)
 	codec.String(c, &f.FromName)
 	codec.Uint(c, &f.To)
@@ -100,7 +101,7 @@ func (r *Router) sendThroughRelay(to protocol.MemberID, frame protocol.Frame, me
 	return relay != 0 && r.Process.RelayFrame(
 		relay,
 		protocol.FrameRelayed,
-		&RelayedFrame{To: to, RemainingRelayCount: relayCount, Frame: frame, Payload: codec.Append(nil, message)},
+		&RelayedFrame{To: to, RemainingRelayCount: relayCount, Frame: frame, Payload: r.encodeMessage(message)},
 	)
 }
 

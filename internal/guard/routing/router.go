@@ -9,6 +9,7 @@ import (
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/net/transport"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 // BatchFlushInterval is the least time between two packets to a peer with frames for which IsBatched is true.
@@ -58,6 +59,8 @@ type Process interface {
 type Router struct {
 	Self    protocol.MemberID
 	Process Process
+	// Catalogs has the cluster version.
+	Catalogs interface{ Get() *catalog.Catalog }
 }
 
 // RouteFrame routes a frame that entered the cluster at the guard via.
@@ -131,11 +134,7 @@ func (r *Router) routeShardRequest(via protocol.MemberID, payload []byte) error 
 	isHosted, isLeading := r.Process.GetShardRole(header.Shard)
 	if isHosted && leader == r.Self || isLeading && leader == 0 {
 		if header.Epoch == protocol.EchoEpoch {
-			r.routeReplies(
-				[]shard.Reply{
-					{Gateway: header.Gateway, Via: via, Payload: codec.Append(nil, &protocol.ShardReply{SessionHeader: header})},
-				},
-			)
+			r.routeReply(via, &protocol.ShardReply{SessionHeader: header})
 			return nil
 		}
 		if isAdded, err := r.Process.EnqueueRequest(header.Shard, via, payload); isAdded || err != nil {
@@ -146,8 +145,16 @@ func (r *Router) routeShardRequest(via protocol.MemberID, payload []byte) error 
 		r.Process.RelayFrame(leader, protocol.FrameShardRequest, transport.Raw(payload))
 		return nil
 	}
-	r.routeReplies([]shard.Reply{shard.NewResetReply(header, via)})
+	r.routeReply(via, &protocol.ShardReply{SessionHeader: header, Reset: true})
 	return nil
+}
+
+func (r *Router) routeReply(via protocol.MemberID, reply *protocol.ShardReply) {
+	r.routeReplies([]shard.Reply{{Gateway: reply.Gateway, Via: via, Payload: r.encodeMessage(reply)}})
+}
+
+func (r *Router) encodeMessage(message codec.Codable) []byte {
+	return codec.AppendVersion(nil, r.Catalogs.Get().ClusterVersion, message)
 }
 
 // RouteOutput sends the messages of a shard leader's step. It overwrites output.Replies.

@@ -77,6 +77,7 @@ type RaftMessage struct {
 
 // Code implements codec.Codable.
 func (m *RaftMessage) Code(c *codec.Coder) {
+	codec.BeginMessage(c)
 	codec.Uint(c, &m.Group)
 	codec.Uint(c, &m.CreationEpoch)
 	codec.Bytes(c, &m.Data)
@@ -135,6 +136,7 @@ type client[C Conn] struct {
 // NewServer returns the Server of the guard self.
 func NewServer[C Conn](self protocol.MemberID, process ServerProcess) *Server[C] {
 	s := &Server[C]{Router: Router{Self: self, Process: process}, process: process, clients: map[clientKey]*client[C]{}}
+	s.Catalogs = &s.Catalog
 	s.leaders.Store(new(Leaders))
 	return s
 }

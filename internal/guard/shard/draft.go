@@ -22,6 +22,7 @@ type Draft struct {
 	stops          []Stop
 	voided         []error
 	schedulerFault error
+	clusterVersion codec.ClusterVersion // of the replies
 
 	// The frequent records are stored here, which saves allocating each.
 	gateways   []record.Gateway
@@ -121,6 +122,7 @@ func (d *Draft) EncodeMessages() Output {
 func (d *Draft) encodeReplies() []Reply {
 	replies := make([]Reply, 0, len(d.replies))
 	coder := codec.NewEncoder(make([]byte, 0, d.replyBytes+d.replyBytes/4))
+	coder.SetClusterVersion(d.clusterVersion)
 	for index := range d.replies {
 		reply := &d.replies[index]
 		updates, barrier, frameCount := reply.Updates, reply.Barrier, countReplyFrames(&reply.ShardReply)

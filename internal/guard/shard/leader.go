@@ -176,6 +176,7 @@ func (l *Leader) restartAfterFault(fault error, batch *Batch) {
 func (l *Leader) runStep(input *Input) {
 	current := input.Catalog
 	header := record.Header{
+		ClusterVersion:    current.ClusterVersion,
 		Time:              max(input.Now, l.ledger.Time),
 		LeaseUntil:        l.ledger.LeaseUntil,
 		ArchiveGeneration: input.Batch.ArchiveGeneration,

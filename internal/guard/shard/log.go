@@ -37,7 +37,7 @@ type logWriter struct {
 func (w *logWriter) beginEntry() {
 	w.header = record.Header{Time: w.ledger.Time, LeaseUntil: w.ledger.LeaseUntil,
 		LastDecision: w.ledger.LastDecision, LastAssignment: w.ledger.LastAssignment,
-		ArchiveGeneration: w.archiveGeneration}
+		ArchiveGeneration: w.archiveGeneration, ClusterVersion: w.ledger.ClusterVersion}
 	w.entryBytes, w.gatewayLogged = 0, false
 }
 
@@ -117,6 +117,7 @@ func (w *logWriter) endDraft() *Draft {
 		w.endEntry()
 	}
 	w.entryBytes, w.needsCommit = 0, false
+	w.clusterVersion = w.ledger.ClusterVersion
 	return w.Draft
 }
 

@@ -1,9 +1,6 @@
 package shard
 
-import (
-	"github.com/floorguard/floorguard/internal/net/codec"
-	"github.com/floorguard/floorguard/internal/net/protocol"
-)
+import "github.com/floorguard/floorguard/internal/net/protocol"
 
 // Output is the result of a step. The caller proposes Entries in order. It sends
 // Replies and Stops once these and all earlier entries are applied.
@@ -31,13 +28,4 @@ type Stop struct {
 	protocol.Stop
 	// Retries counts the earlier Stops that had no answer; a retry should take another route.
 	Retries int
-}
-
-// NewResetReply tells a gateway to open a new session.
-func NewResetReply(header protocol.SessionHeader, via protocol.MemberID) Reply {
-	return Reply{
-		Gateway: header.Gateway,
-		Via:     via,
-		Payload: codec.Append(nil, &protocol.ShardReply{SessionHeader: header, Reset: true}),
-	}
 }

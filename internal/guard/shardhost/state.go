@@ -120,7 +120,8 @@ func (s *State) SampleIdleness(monotonic time.Duration) bool {
 }
 
 // Apply applies a committed entry. leadership is the one that proposed it, or nil on a follower.
-func (s *State) Apply(index uint64, data []byte, leadership *Leadership) {
+// It fails if the entry cannot be decoded, after which the State must be discarded.
+func (s *State) Apply(index uint64, data []byte, leadership *Leadership) error {
 	header, err := s.decoder.Begin(data)
 	if err == nil && leadership == nil {
 		s.updateStandby(data, header.Time)
@@ -136,12 +137,10 @@ func (s *State) Apply(index uint64, data []byte, leadership *Leadership) {
 	if written != nil {
 		s.ledger.RecycleTable(written)
 	}
-	if err := s.decoder.Err(); err != nil {
-		panic(fmt.Sprintf("shard %d, entry %d cannot be read by this release: %v", s.id, index, err))
-	}
 	if leadership != nil {
 		leadership.committedPlansVersion.Store(s.ledger.PlansVersion)
 	}
+	return s.decoder.Err()
 }
 
 func (s *State) applyRecords(index uint64, header record.Header, leadership *Leadership) {

@@ -23,6 +23,8 @@ type Coder struct {
 	offset   int
 	decoding bool
 	failed   bool
+
+	clusterVersion ClusterVersion
 }
 
 // NewEncoder returns a Coder that appends to buffer. It may overwrite any of the buffer's spare capacity.
@@ -32,11 +34,7 @@ func NewEncoder(buffer []byte) Coder { return Coder{buffer: buffer} }
 func NewDecoder(data []byte) Coder { return Coder{buffer: data, decoding: true} }
 
 // Append appends the encoding of value to buffer. It may overwrite any of the buffer's spare capacity.
-func Append(buffer []byte, value Codable) []byte {
-	coder := NewEncoder(buffer)
-	value.Code(&coder)
-	return coder.buffer
-}
+func Append(buffer []byte, value Codable) []byte { return AppendVersion(buffer, 0, value) }
 
 // Decode decodes all of data into value, reusing the capacity of its slices.
 func Decode(data []byte, value Codable) error {
@@ -57,12 +55,16 @@ func (c *Coder) GetBuffer() []byte { return c.buffer }
 // GetRemaining returns the count of input bytes that are not yet decoded.
 func (c *Coder) GetRemaining() int { return len(c.buffer) - c.offset }
 
-// Err returns ErrMalformed after a decoding error.
+// Err returns ErrMalformed or a *TooOldError after a decoding error.
 func (c *Coder) Err() error {
-	if c.failed {
+	switch {
+	case !c.failed:
+		return nil
+	case c.clusterVersion > NewestClusterVersion:
+		return &TooOldError{c.clusterVersion}
+	default:
 		return ErrMalformed
 	}
-	return nil
 }
 
 // Fail marks the input as malformed.

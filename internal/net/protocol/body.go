@@ -23,6 +23,7 @@ type BodyBlock struct {
 
 // Code implements codec.Codable.
 func (b *BodyBlock) Code(c *codec.Coder) {
+	codec.BeginMessage(c)
 	codec.Uint(c, &b.Handle)
 	codec.Uint(c, &b.RemainingBytes)
 	codec.Bytes(c, &b.Data)

@@ -165,6 +165,7 @@ type Dispatch struct {
 
 // Code implements codec.Codable.
 func (d *Dispatch) Code(c *codec.Coder) {
+	codec.BeginMessage(c)
 	codec.Uint(c, &d.Handle)
 	codec.Fixed64(c, &d.Worker)
 	codec.Uint(c, &d.Shard)
@@ -213,6 +214,7 @@ type Detach struct {
 
 // Code implements codec.Codable.
 func (d *Detach) Code(c *codec.Coder) {
+	codec.BeginMessage(c)
 	codec.Uint(c, &d.Handle)
 	codec.Flags(c, &d.KeepsReplies, &d.AwaitsRetry)
 	codec.Uint(c, &d.Reason)
@@ -255,6 +257,7 @@ type Result struct {
 
 // Code implements codec.Codable.
 func (r *Result) Code(c *codec.Coder) {
+	codec.BeginMessage(c)
 	codec.Uint(c, &r.Handle)
 	codec.Uint(c, &r.State)
 	r.Outcome.Code(c)
@@ -307,6 +310,7 @@ type Stop struct {
 
 // Code implements codec.Codable.
 func (s *Stop) Code(c *codec.Coder) {
+	codec.BeginMessage(c)
 	codec.Uint(c, &s.Shard)
 	codec.Uint(c, &s.Worker)
 	codec.Fixed64(c, &s.Incarnation)
@@ -330,6 +334,7 @@ type StopReply struct {
 
 // Code implements codec.Codable.
 func (r *StopReply) Code(c *codec.Coder) {
+	codec.BeginMessage(c)
 	codec.Uint(c, &r.Shard)
 	codec.Fixed64(c, &r.Incarnation)
 	codec.Uint(c, &r.Ticket)

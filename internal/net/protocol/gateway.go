@@ -54,6 +54,12 @@ func (r *GatewayRegistration) IsOpen() bool { return r.Windows.Last == 0 }
 
 // Code implements codec.Codable.
 func (r *GatewayRegistration) Code(c *codec.Coder) {
+	codec.BeginMessage(c)
+	CodeGatewayRegistration(c, r)
+}
+
+// CodeGatewayRegistration codes r as a part of another message.
+func CodeGatewayRegistration(c *codec.Coder, r *GatewayRegistration) {
 	codec.Fixed64(c, &r.Incarnation)
 	codec.String(c, &r.Name)
 	codec.String(c, &r.Endpoint)

@@ -9,7 +9,7 @@ import (
 // Frame is the type of a transport frame.
 type Frame uint8
 
-// The frame types, with their payloads.
+// The frame types, with their payloads. Each payload is empty, or starts with codec.BeginMessage or codec.BeginFormat.
 const (
 	// FramePing carries a Ping: to a guard; from a gateway to a worker, which answers with an empty FramePong.
 	// A worker sends an empty one to a gateway, and ignores the payload of the answer.
@@ -54,9 +54,12 @@ type GuardList struct {
 }
 
 // Code implements codec.Codable.
-func (l *GuardList) Code(c *codec.Coder) { codec.SliceFunc(c, &l.Addresses, codec.String) }
+func (l *GuardList) Code(c *codec.Coder) {
+	codec.BeginMessage(c)
+	codec.SliceFunc(c, &l.Addresses, codec.String)
+}
 
-// Subscribe asks a guard for the catalog. An empty payload is version 0.
+// Subscribe asks a guard for the catalog.
 type Subscribe struct {
 	// Version is the catalog that the sender has. A guard that still has all later
 	// changes sends them instead of a snapshot.
@@ -65,9 +68,8 @@ type Subscribe struct {
 
 // Code implements codec.Codable.
 func (s *Subscribe) Code(c *codec.Coder) {
-	if !c.IsDecoding() || c.GetRemaining() > 0 {
-		codec.Uint(c, &s.Version)
-	}
+	codec.BeginMessage(c)
+	codec.Uint(c, &s.Version)
 }
 
 // Ping asks a guard for the cluster time and the leaders.
@@ -82,6 +84,7 @@ type Ping struct {
 
 // Code implements codec.Codable.
 func (p *Ping) Code(c *codec.Coder) {
+	codec.BeginMessage(c)
 	codec.Int(c, &p.Sent)
 	codec.Flags(c, &p.MutesAnnouncements)
 	p.Profile.Code(c)
@@ -115,6 +118,7 @@ type Pong struct {
 
 // Code implements codec.Codable.
 func (p *Pong) Code(c *codec.Coder) {
+	codec.BeginMessage(c)
 	codec.Uint(c, &p.Member)
 	codec.Int(c, &p.Sent)
 	codec.Int(c, &p.Time)
@@ -187,6 +191,7 @@ type Heartbeats struct {
 
 // Code implements codec.Codable.
 func (h *Heartbeats) Code(c *codec.Coder) {
+	codec.BeginMessage(c)
 	codec.Fixed64(c, &h.Process)
 	codec.Duration(c, &h.SentAt)
 	codec.Slice(c, &h.Workers)
@@ -308,6 +313,7 @@ type Leases struct {
 
 // Code implements codec.Codable.
 func (l *Leases) Code(c *codec.Coder) {
+	codec.BeginMessage(c)
 	codec.Fixed64(c, &l.Process)
 	codec.Duration(c, &l.Elapsed)
 	codec.Slice(c, &l.Workers)
@@ -356,6 +362,7 @@ type ShardReport struct {
 
 // Code implements codec.Codable.
 func (r *ShardReport) Code(c *codec.Coder) {
+	codec.BeginMessage(c)
 	codec.Uint(c, &r.Shard)
 	codec.Uint(c, &r.PlansVersion)
 	codec.Slice(c, &r.Demand)

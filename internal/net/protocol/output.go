@@ -44,6 +44,7 @@ type Read struct {
 
 // Code implements codec.Codable.
 func (r *Read) Code(c *codec.Coder) {
+	codec.BeginMessage(c)
 	codec.Uint(c, &r.Handle)
 	codec.Fixed64(c, &r.Worker)
 	codec.Uint(c, &r.Shard)
@@ -94,6 +95,7 @@ type Chunk struct {
 
 // Code implements codec.Codable.
 func (k *Chunk) Code(c *codec.Coder) {
+	codec.BeginMessage(c)
 	codec.Uint(c, &k.Handle)
 	codec.Uint(c, &k.Kind)
 	codec.Uint(c, &k.Offset)
@@ -144,7 +146,8 @@ type Acks struct {
 
 // Code implements codec.Codable.
 func (a *Acks) Code(c *codec.Coder) {
-	a.Answered.Code(c)
+	codec.BeginMessage(c)
+	a.Answered.codeFields(c)
 	codec.Slice(c, &a.Acks)
 }
 
@@ -159,6 +162,11 @@ type AckRequest struct {
 
 // Code implements codec.Codable.
 func (r *AckRequest) Code(c *codec.Coder) {
+	codec.BeginMessage(c)
+	r.codeFields(c)
+}
+
+func (r *AckRequest) codeFields(c *codec.Coder) {
 	codec.Uint(c, &r.Handle)
 	codec.Uint(c, &r.Shard)
 	codec.Uint(c, &r.Ticket)
@@ -173,6 +181,7 @@ type StorageFull struct {
 
 // Code implements codec.Codable.
 func (s *StorageFull) Code(c *codec.Coder) {
+	codec.BeginMessage(c)
 	codec.String(c, &s.Model)
 	codec.SliceFunc(c, &s.Tenants, codec.Uint[TenantID])
 }
@@ -187,6 +196,7 @@ type LinkOptions struct {
 
 // Code implements codec.Codable.
 func (o *LinkOptions) Code(c *codec.Coder) {
+	codec.BeginMessage(c)
 	codec.Flags(c, &o.IsBulk)
 	codec.Duration(c, &o.StreamGap)
 }

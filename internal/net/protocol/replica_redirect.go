@@ -33,6 +33,7 @@ type RedirectRequest struct {
 
 // Code implements codec.Codable.
 func (r *RedirectRequest) Code(c *codec.Coder) {
+	codec.BeginMessage(c)
 	codec.Uint(c, &r.Shard)
 	codec.Fixed64(c, &r.Gateway)
 	codec.Slice(c, &r.Queries)
@@ -60,6 +61,7 @@ type RedirectReply struct {
 
 // Code implements codec.Codable.
 func (r *RedirectReply) Code(c *codec.Coder) {
+	codec.BeginMessage(c)
 	codec.Uint(c, &r.Shard)
 	codec.Slice(c, &r.Answers)
 }

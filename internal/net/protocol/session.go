@@ -61,6 +61,7 @@ type SessionHeader struct {
 
 // Code implements codec.Codable.
 func (h *SessionHeader) Code(c *codec.Coder) {
+	codec.BeginMessage(c)
 	codec.Uint(c, &h.Shard)
 	codec.Fixed64(c, &h.Gateway)
 	codec.Uint(c, &h.Epoch)

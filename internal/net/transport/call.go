@@ -101,7 +101,7 @@ func (e *Endpoint) DialCall(
 	if err != nil {
 		return nil, err
 	}
-	if err := SendCall(ctx, stream, message); err != nil {
+	if err := e.SendCall(ctx, stream, message); err != nil {
 		_ = stream.Close()
 		return nil, err
 	}
@@ -109,9 +109,9 @@ func (e *Endpoint) DialCall(
 }
 
 // SendCall is Call on an open stream.
-func SendCall(ctx context.Context, stream net.Conn, message codec.Codable) error {
+func (e *Endpoint) SendCall(ctx context.Context, stream net.Conn, message codec.Codable) error {
 	defer context.AfterFunc(ctx, func() { _ = stream.Close() })()
-	payload := codec.Append(nil, message)
+	payload := codec.AppendVersion(nil, e.GetVersions().Get(), codec.Message{Value: message})
 	_, err := stream.Write(append(binary.LittleEndian.AppendUint32(nil, uint32(len(payload))), payload...))
 	if err == nil {
 		_, err = io.ReadFull(stream, make([]byte, 1))
@@ -131,7 +131,7 @@ func ServeCall(ctx context.Context, stream net.Conn, message codec.Codable, hand
 	}
 	payload, err := io.ReadAll(io.LimitReader(stream, int64(length)))
 	if err == nil {
-		err = codec.Decode(payload, message)
+		err = codec.Decode(payload, codec.Message{Value: message})
 	}
 	if err == nil {
 		err = handle()

@@ -42,12 +42,16 @@ type Conn struct {
 	Peer            pki.Identity
 	PeerIncarnation protocol.Incarnation
 	PeerLineage     Lineage
+	PeerSoftware    Software
 	// OnPartialFrame, if set, is called by Read when it has received more of a frame, but not its end.
 	OnPartialFrame func()
 
-	tls    *tls.Conn
-	socket *socket
-	reader *bufio.Reader
+	tls      *tls.Conn
+	socket   *socket
+	reader   *bufio.Reader
+	versions *VersionTracker
+	// announcedVersion is that of this node's hello.
+	announcedVersion codec.ClusterVersion
 	// initialExpiry is that of this node's certificate at the start of the handshake.
 	initialExpiry time.Time
 	// epochEnd ends with the epoch in which a gateway or a worker was accepted. It is nil on other connections.
@@ -81,8 +85,10 @@ func (c *Conn) Read() (protocol.Frame, []byte, error) {
 	for {
 		frame, payload, err := c.readFrame()
 		switch {
-		case frame < frameRevocations || err != nil:
+		case frame < frameClusterVersion || err != nil:
 			return frame, payload, err
+		case frame == frameClusterVersion:
+			err = c.handleClusterVersion(payload)
 		case frame == frameRevocations:
 			err = c.socket.expiry.Load().handleRevocations(payload)
 		default:
@@ -160,6 +166,7 @@ func (c *Conn) Enqueue(frame protocol.Frame, message codec.Codable) {
 	c.mutex.Lock()
 	start := len(c.encoder.GetBuffer())
 	c.encoder = codec.NewEncoder(append(c.encoder.GetBuffer(), 0, 0, 0, 0, byte(frame)))
+	c.encoder.SetClusterVersion(c.versions.Get())
 	message.Code(&c.encoder)
 	buffer := c.encoder.GetBuffer()
 	binary.LittleEndian.PutUint32(buffer[start:], uint32(len(buffer)-start-headerBytes))

@@ -4,10 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
-	"encoding/binary"
 	"errors"
-	"fmt"
-	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -22,7 +19,6 @@ import (
 )
 
 const (
-	protocolVersion  = 7
 	handshakeTimeout = 5 * time.Second
 	readBufferBytes  = 4096
 	// warningBurst is the count of failed handshakes that are all logged. A refused peer redials 5 times a second.
@@ -36,6 +32,9 @@ type Endpoint struct {
 	Logger      *slog.Logger
 	// Lineage, unless nil, refuses the peers of another cluster or epoch.
 	Lineage *LineageTracker
+	// Versions may be nil.
+	Versions        *VersionTracker
+	defaultVersions VersionTracker
 	// Loop, unless nil, polls the connections instead of the runtime, which Conn.Serve requires.
 	Loop *eventloop.Loop
 }
@@ -177,43 +176,11 @@ func (e *Endpoint) handshake(ctx context.Context, raw net.Conn, isOutbound bool,
 	return conn, label, nil
 }
 
-// hello follows the protocol version byte on a new connection, in little-endian order.
-type hello struct {
-	Label       uint32
-	Incarnation protocol.Incarnation
-	Lineage     Lineage
-}
-
-func (e *Endpoint) exchangeHellos(conn *Conn, label uint32, isOutbound bool) (peerLabel uint32, err error) {
-	if err := e.Lineage.checkRole(conn.Peer.Role); err != nil {
-		return 0, err
-	}
-	lineage, _ := e.Lineage.getLineage()
-	encoded, err := binary.Append([]byte{protocolVersion}, binary.LittleEndian, hello{label, e.Incarnation, lineage})
-	if err == nil {
-		_, err = conn.tls.Write(encoded)
-	}
-	if err == nil {
-		_, err = io.ReadFull(conn.tls, encoded[:1])
-	}
-	if err != nil {
-		return 0, err
-	}
-	if encoded[0] != protocolVersion {
-		return 0, fmt.Errorf("peer speaks protocol version %d, expected %d", encoded[0], protocolVersion)
-	}
-	var received hello
-	if err := binary.Read(conn.tls, binary.LittleEndian, &received); err != nil {
-		return 0, err
-	}
-	conn.PeerIncarnation, conn.PeerLineage = received.Incarnation, received.Lineage
-	return received.Label, e.Lineage.checkPeer(conn.Peer, received.Lineage, isOutbound)
-}
-
 func (c *Conn) startFraming() {
 	c.socket.buffering = true
 	c.reader = bufio.NewReaderSize(c.tls, readBufferBytes)
 	watcher := c.socket.expiry.Load()
 	watcher.enableRenewals()
 	watcher.sendRevocations()
+	watcher.applyClusterVersion()
 }

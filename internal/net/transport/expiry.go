@@ -44,6 +44,8 @@ func (e *Endpoint) watchExpiry(conn *Conn) {
 	conn.socket.expiry.Store(w)
 	w.timer = time.AfterFunc(w.getCheckDelayLocked(), w.checkCertificates)
 	w.mutex.Unlock()
+	conn.versions.addWatcher(w)
+	w.applyClusterVersion()
 	e.Credentials.Revocations.AddWatch(&w.watch)
 }
 
@@ -63,6 +65,7 @@ func (w *expiryWatcher) stop() {
 	defer w.mutex.Unlock()
 	w.isStopped = true
 	w.timer.Stop()
+	w.conn.versions.removeWatcher(w)
 	w.endpoint.Credentials.Revocations.RemoveWatch(&w.watch)
 }
 
@@ -85,7 +88,7 @@ func (w *expiryWatcher) renewOrExpire() (peerExpiry time.Time, isExpired bool) {
 		renewal, expiry, err := w.endpoint.Credentials.SignRenewal(&w.state)
 		if err == nil {
 			w.ownExpiry = expiry
-			w.conn.Send(frameRenewal, renewal)
+			w.conn.Send(frameRenewal, codec.Message{Value: renewal})
 		} else {
 			w.endpoint.Logger.Error("presenting the renewed certificate failed", "peer", w.conn.Peer.Name, "error", err)
 		}
@@ -98,7 +101,7 @@ func (w *expiryWatcher) renewOrExpire() (peerExpiry time.Time, isExpired bool) {
 // The previous one then still applies.
 func (w *expiryWatcher) handleRenewal(payload []byte) error {
 	var renewal pki.Renewal
-	if err := codec.Decode(payload, &renewal); err != nil {
+	if err := codec.Decode(payload, codec.Message{Value: &renewal}); err != nil {
 		return fmt.Errorf("decoding a certificate renewal: %w", err)
 	}
 	expiry, err := w.endpoint.Credentials.VerifyRenewal(&w.state, &renewal)

@@ -19,7 +19,7 @@ func (w *expiryWatcher) sendRevocations() {
 	credentials := w.endpoint.Credentials
 	revocations := credentials.Revocations.Get()
 	if w.isFramed && len(revocations) > 0 && credentials.GetIdentity().Role == pki.RoleGuard {
-		w.conn.Send(frameRevocations, &revocations)
+		w.conn.Send(frameRevocations, codec.Message{Value: &revocations})
 	}
 }
 
@@ -28,7 +28,7 @@ func (w *expiryWatcher) handleRevocations(payload []byte) error {
 		return fmt.Errorf("a %s may not send revocations", role)
 	}
 	var revocations protocol.Revocations
-	if err := codec.Decode(payload, &revocations); err != nil {
+	if err := codec.Decode(payload, codec.Message{Value: &revocations}); err != nil {
 		return fmt.Errorf("decoding revocations: %w", err)
 	}
 	w.endpoint.Credentials.Revocations.Add(revocations)

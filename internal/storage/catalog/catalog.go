@@ -13,9 +13,8 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
-// A change is always encoded in formatVersion. Version 10 has a field of Worker that is now ignored.
+// A change is encoded in formatVersion plus its cluster version. Version 10 has a field of Worker that is now ignored.
 const (
-	firstFormatVersion     = 1
 	silencesFormatVersion  = 2
 	suspectsFormatVersion  = 3
 	restoreFormatVersion   = 4 // adds Restore, Ownerships, ChecksReservations, 8 predecessors and PrefillTokenTime
@@ -30,6 +29,9 @@ const (
 // Change is one control log entry. Each list holds the new values of the
 // entities that changed. A snapshot is a Change that lists everything.
 type Change struct {
+	// ClusterVersion selects the format. The first change with a higher one than the catalog's finalizes an upgrade.
+	ClusterVersion codec.ClusterVersion
+
 	Version uint64 // of the catalog that this change yields
 	Time    protocol.Time
 	// Elapsed is the lease clock: monotonic time during which the group had a leader.
@@ -101,11 +103,7 @@ type Change struct {
 
 // Code implements codec.Codable.
 func (h *Change) Code(c *codec.Coder) {
-	version := uint8(formatVersion)
-	codec.Uint(c, &version)
-	if version < firstFormatVersion || version > formatVersion {
-		c.Fail()
-	}
+	version := codec.BeginFormat(c, formatVersion, &h.ClusterVersion)
 	codec.Uint(c, &h.Version)
 	codec.Int(c, &h.Time)
 	codec.Duration(c, &h.Elapsed)
@@ -176,7 +174,7 @@ func (h *Change) Code(c *codec.Coder) {
 	}
 	if version >= formatVersion {
 		codec.Slice(c, &h.ResultStores)
-		codec.Slice(c, &h.Gateways)
+		codec.SliceFunc(c, &h.Gateways, protocol.CodeGatewayRegistration)
 		codec.SliceFunc(c, &h.RemovedGateways, codec.Fixed64[protocol.Incarnation])
 		codec.Int(c, &h.GatewayRegistryStart)
 		h.Checkpoint.Code(c)
@@ -204,6 +202,7 @@ func (h *Change) Code(c *codec.Coder) {
 // Catalog is the control state after some change. The zero value is empty.
 // Every list is in ID order.
 type Catalog struct {
+	ClusterVersion     codec.ClusterVersion
 	Version            uint64
 	Time               protocol.Time
 	Elapsed, RenewedAt time.Duration
@@ -270,6 +269,7 @@ func (h *Change) AffectsWorkers() bool {
 // It overwrites them, which saves a copy of megabytes for each missed heartbeat in a large fleet.
 func (c *Catalog) ApplyReusingWorkers(change *Change) *Catalog {
 	next := *c
+	next.ClusterVersion = max(c.ClusterVersion, change.ClusterVersion)
 	next.Version = change.Version
 	next.Time = change.Time
 	next.LastWorkerID = change.LastWorkerID
@@ -352,6 +352,7 @@ func (c *Catalog) ApplyEncoded(data []byte) (*Catalog, error) {
 // Snapshot returns the Change that turns an empty catalog into this one.
 func (c *Catalog) Snapshot() *Change {
 	return &Change{
+		ClusterVersion:   c.ClusterVersion,
 		Version:          c.Version,
 		Time:             c.Time,
 		Elapsed:          c.Elapsed,

@@ -14,7 +14,7 @@ import (
 // Version 3 adds the skipped decision IDs, Ticket.IsCancelRequested and RequestSize.EarlierReasoningTokens.
 // Version 4 adds RequestSize.MultibyteTokens and a flag in each Gateway, which version 5 drops.
 // Version 5 adds Usage.CreditedRequests, Usage.CachedTokens, token floors and the unsettled tickets.
-// A snapshot is always encoded in snapshotVersion.
+// A snapshot is encoded in snapshotVersion plus the cluster version of its last entry.
 const (
 	firstSnapshotVersion     = 1
 	skippedSnapshotVersion   = 3
@@ -149,11 +149,7 @@ func (s *Snapshot) Code(c *codec.Coder) {
 	// Indexes depend on where a replica restored from, so they are not stored.
 	s.tickets = slices.DeleteFunc(s.tickets, func(ticket Ticket) bool { return ticket.ID == 0 })
 	slices.SortFunc(s.tickets, func(a, b Ticket) int { return cmp.Compare(a.ID, b.ID) })
-	version := uint8(snapshotVersion)
-	codec.Uint(c, &version)
-	if version < firstSnapshotVersion || version > snapshotVersion {
-		c.Fail()
-	}
+	version := codec.BeginFormat(c, snapshotVersion, &s.ClusterVersion)
 	codec.Int(c, &s.Time)
 	codec.Int(c, &s.LeaseUntil)
 	codec.Uint(c, &s.LastDecision)

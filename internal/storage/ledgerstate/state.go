@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/requestid"
@@ -119,6 +120,9 @@ func (g *Gateway) ForgetDecided(below uint64) {
 
 // Position is the ledger's scalar state.
 type Position struct {
+	// ClusterVersion is that of the current entry, and selects its rules.
+	ClusterVersion codec.ClusterVersion
+
 	Time, LeaseUntil protocol.Time
 	LastDecision     protocol.DecisionID
 	LastAssignment   protocol.AssignmentID

@@ -8,8 +8,8 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/requestid"
 )
 
-// formatVersion is the version of both the encoding and the ledger's rules. Version 1 has no omissions, and
-// versions 1 and 2 never set Outcome.Estimated, Outcome.FirstContentTime, Decision.OutsideShare or Counts.LateStreams.
+// formatVersion plus the cluster version selects both the encoding and the ledger's rules. Version 1 has no omissions.
+// Versions 1 and 2 never set Outcome.Estimated, Outcome.FirstContentTime, Decision.OutsideShare or Counts.LateStreams.
 // Versions 1 to 3 never set RequestSize.EarlierReasoningTokens,
 // Counts.Uncounted, Counts.LateResponses, Shed.IsOversized or Shed.MayBeDuplicate,
 // and have no Cancel record. Versions 1 to 4 never set RequestSize.MultibyteTokens.
@@ -17,7 +17,6 @@ import (
 // Versions 1 to 6 have no Credit or Delivery record and no Outcome.IsKeyless, and bill no failure but a cancellation.
 // They have no token floor, RequestSize.IsFlex or Outcome.CachedTokens.
 const (
-	firstFormatVersion  = 1
 	lastOldRulesVersion = 2
 	freedTicketsVersion = 4
 	creditsVersion      = 7
@@ -26,6 +25,9 @@ const (
 
 // Header starts each log entry. An entry decodes without any earlier state.
 type Header struct {
+	// ClusterVersion is never lower than the previous entry's.
+	ClusterVersion codec.ClusterVersion
+
 	Time protocol.Time // never lower than the previous entry's
 	// LeaseUntil is the end of the lease on the reservations. A Plans record that
 	// the lease refers to comes first in the entry.
@@ -61,11 +63,7 @@ type deltaBase struct {
 }
 
 func (b *deltaBase) codeHeader(c *codec.Coder, header *Header) {
-	version := uint8(formatVersion)
-	codec.Uint(c, &version)
-	if version < firstFormatVersion || version > formatVersion {
-		c.Fail()
-	}
+	version := codec.BeginFormat(c, formatVersion, &header.ClusterVersion)
 	codec.Int(c, &header.Time)
 	codec.Delta(c, &header.LeaseUntil, header.Time)
 	codec.Uint(c, &header.LastDecision)

@@ -27,7 +27,8 @@ const MaxEntryBytes = core.MaxEntryBytes
 // before Open returns. Every method may call Group.Propose and Group.GetStatus.
 type StateMachine interface {
 	// Apply receives the committed application entries in order. data is immutable and may be retained.
-	Apply(index uint64, data []byte)
+	// An error stops the replica, and changes none of its files.
+	Apply(index uint64, data []byte) error
 	// Lead reports that this replica is the leader and has applied all earlier entries. Until
 	// StepDown, every Apply is a Propose of this epoch, in order and without a gap.
 	Lead(epoch uint64)

@@ -111,7 +111,9 @@ func (a *applier) processEvent(event *core.Event) error {
 		a.snapshotDistance += wal.GetEntryCost(event.Entry.Data)
 		switch event.Entry.Kind {
 		case wal.KindApplication:
-			machine.Apply(event.Entry.Index, event.Entry.Data)
+			if err := machine.Apply(event.Entry.Index, event.Entry.Data); err != nil {
+				return fmt.Errorf("apply entry %d: %w", event.Entry.Index, err)
+			}
 		case wal.KindSeal:
 			a.endSegment(event)
 		}

@@ -44,12 +44,13 @@ func (m *listMachine) update(change func()) {
 	change()
 }
 
-func (m *listMachine) Apply(_ uint64, data []byte) {
+func (m *listMachine) Apply(_ uint64, data []byte) error {
 	if m.onApply != nil {
 		m.onApply(data)
-		return
+		return nil
 	}
 	m.update(func() { m.values, m.applyCount = append(m.values, string(data)), m.applyCount+1 })
+	return nil
 }
 
 func (m *listMachine) Lead(epoch uint64) { m.update(func() { m.epoch = epoch }) }

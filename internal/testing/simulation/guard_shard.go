@@ -43,13 +43,13 @@ const takeoverPeriod = 257
 
 func (h *shardHost) apply(index uint64, data []byte) {
 	if h.leadership == nil {
-		h.state.Apply(index, data, nil)
+		mustSucceed(h.state.Apply(index, data, nil))
 		if index%takeoverPeriod == 0 && h.Seed%2 == 0 {
 			h.state.PrepareTakeover(h.readClusterTime())
 		}
 		return
 	}
-	h.state.Apply(index, data, h.leadership.Leadership)
+	mustSucceed(h.state.Apply(index, data, h.leadership.Leadership))
 	h.wakeLeadership()
 }
 

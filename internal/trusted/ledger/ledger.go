@@ -71,6 +71,7 @@ func (l *Ledger) Begin(header record.Header) {
 		l.RemoveGateways(header.Time.Add(-gatewayRetention))
 		l.RemoveIdleMeters()
 	}
+	l.ClusterVersion = max(l.ClusterVersion, header.ClusterVersion)
 	l.Time = max(l.Time, header.Time)
 	l.LeaseUntil = header.LeaseUntil
 	// A restore from copied data skips the IDs that the lost entries may have used.
