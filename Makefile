@@ -19,7 +19,7 @@ PACKAGE_PARALLELISM = $$(( ($(CORE_COUNT) + 3) / 4 ))
 # Each of PROCESS_PACKAGES gets at least ten cores, or the whole machine.
 PROCESS_PARALLELISM = $$(( $(CORE_COUNT) < 20 ? 1 : $(CORE_COUNT) / 10 ))
 
-.PHONY: build test test-timed test-experiments race fuzz lint release release-files clean
+.PHONY: build test test-timed test-experiments race golden fuzz lint release release-files clean
 
 build:
 	go build -o bin/floorguard ./cmd/floorguard
@@ -40,6 +40,10 @@ test-experiments:
 race:
 	@reports=$$(mktemp -d); GORACE="log_path=$$reports/race" go test -race -count 1 -p $(PACKAGE_PARALLELISM) -timeout 10m $(RACE_PACKAGES); \
 		status=$$?; find "$$reports" -type f -exec cat {} +; rmdir "$$reports" && exit $$status
+
+# Rewrites the golden bytes of the unreleased cluster version, after an intended change of a frame or a stored format.
+golden:
+	UPDATE_GOLDEN=1 go test -count 1 -run Golden $$(find ./internal -name golden_test.go -exec dirname {} \;)
 
 # Runs each fuzz target for FUZZ_TIME.
 fuzz:

@@ -37,7 +37,12 @@ func AppendVersion(buffer []byte, version ClusterVersion, value Codable) []byte 
 // BeginMessage starts the Code method of every frame's payload. A message names its own version, so a guard can relay
 // it without decoding it, and nodes need not switch versions at the same moment.
 func BeginMessage(c *Coder) {
-	if Uint(c, &c.clusterVersion); c.clusterVersion > NewestClusterVersion {
+	version := c.clusterVersion
+	Uint(c, &version)
+	if !c.failed {
+		c.clusterVersion = version
+	}
+	if version > NewestClusterVersion {
 		c.Fail()
 	}
 }
