@@ -129,6 +129,9 @@ func buildApplyCommand(body ApplyRequest, gateways []guard.GatewayContact) (cont
 		if err := checkBursts(current, after); err != nil {
 			return err
 		}
+		if err := checkConcurrency(current, after); err != nil {
+			return err
+		}
 		return checkGatewayMemory(current, after, gateways)
 	}, nil
 }
@@ -163,7 +166,6 @@ func listWarnings(body ApplyRequest, after *catalog.Catalog) []string {
 			}
 		}
 	}
-	warnings = append(warnings, listConcurrencyWarnings(after)...)
 	if body.Tenants != nil && omittedTenants+omittedContracts > 0 {
 		warnings = append(
 			warnings,

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"cmp"
-	"fmt"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/cli/config"
@@ -74,20 +73,4 @@ func listContractFields(contract *catalog.Contract) []field {
 		{"starts_at", formatBound(contract.StartsAt)},
 		{"ends_at", formatBound(contract.EndsAt)},
 	}
-}
-
-// listConcurrencyWarnings names the models whose contracts cannot all be at their max_concurrency at once.
-func listConcurrencyWarnings(current *catalog.Catalog) (warnings []string) {
-	sums := map[protocol.ModelID]uint64{}
-	for _, contract := range current.Plans.GetLatest().Contracts {
-		sums[contract.Model] += uint64(contract.MaxConcurrency)
-	}
-	for _, model := range current.Models {
-		if sums[model.ID] > model.LiveSlots {
-			warnings = append(warnings, fmt.Sprintf(
-				"model %q has %d slots for a max_concurrency of %d in all; requests beyond a contract's share of them may wait",
-				model.Name, model.LiveSlots, sums[model.ID]))
-		}
-	}
-	return warnings
 }

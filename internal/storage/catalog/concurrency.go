@@ -12,8 +12,8 @@ const (
 // SlotBudget divides a model's slots among the contracts of one plan.
 type SlotBudget struct {
 	model *Model
-	// scales are the parts of the last two claims of splitConcurrency that fit the model.
-	scales [2]float64
+	// marginScale is the part of each default margin that fits the model, and restScale that of each claims.rest.
+	marginScale, restScale float64
 	// roundsDown is set if the model lacks the slots to round the reserves to whole ones, and to at least 1.
 	roundsDown bool
 }
@@ -21,18 +21,20 @@ type SlotBudget struct {
 // NewSlotBudget returns the division among those of contracts that are for model.
 func NewSlotBudget(model *Model, contracts []Contract) SlotBudget {
 	budget := SlotBudget{model: model}
-	room, sums := float64(model.LiveSlots), [2]float64{}
+	room, restSum := float64(model.LiveSlots), 0.0
+	var all []claims
 	for index := range contracts {
 		if contracts[index].Model == model.ID {
-			share, margin, rest := budget.splitConcurrency(&contracts[index])
-			room, sums = room-share, [2]float64{sums[0] + margin, sums[1] + rest}
+			own := budget.splitConcurrency(&contracts[index])
+			all, room, restSum = append(all, own), room-own.share, restSum+own.rest
 		}
 	}
-	for index, sum := range sums {
-		if sum > 0 {
-			budget.scales[index] = min(max(room/sum, 0), 1)
-		}
-		room -= sum
+	budget.marginScale = findMarginScale(all, room)
+	for _, own := range all {
+		room -= min(own.margin, own.maxMargin)
+	}
+	if restSum > 0 {
+		budget.restScale = min(max(room/restSum, 0), 1)
 	}
 	var slotCount uint64
 	for index := range contracts {
@@ -44,17 +46,39 @@ func NewSlotBudget(model *Model, contracts []Contract) SlotBudget {
 	return budget
 }
 
-// splitConcurrency returns the contract's claims in the order in which they are met: its slot share, the default
-// margin, and the rest of a larger MaxConcurrency. So a large MaxConcurrency takes nothing from another contract.
-func (b *SlotBudget) splitConcurrency(contract *Contract) (share, margin, rest float64) {
-	share = b.GetShare(contract)
-	margin = max(minConcurrencyMargin*share, concurrencyDeviations*math.Sqrt(share))
-	if limit := float64(contract.MaxConcurrency); limit != 0 {
-		share = min(share, limit)
-		margin = min(margin, limit-share)
-		rest = limit - share - margin
+// claims are met in this order: a contract's slot share, its default margin, and the rest of a larger MaxConcurrency.
+// So a large MaxConcurrency takes nothing from another contract. A small one limits the margin to maxMargin.
+type claims struct{ share, margin, maxMargin, rest float64 }
+
+func (b *SlotBudget) splitConcurrency(contract *Contract) claims {
+	share := b.GetShare(contract)
+	margin := max(minConcurrencyMargin*share, concurrencyDeviations*math.Sqrt(share))
+	limit := float64(contract.MaxConcurrency)
+	if limit == 0 {
+		return claims{share, margin, margin, 0}
 	}
-	return share, margin, rest
+	return claims{min(share, limit), margin, max(limit-share, 0), max(limit-share-margin, 0)}
+}
+
+// findMarginScale returns the highest scale, up to 1, at which the margins fit room. It applies before maxMargin, so
+// a MaxConcurrency that equals a contract's scaled concurrency is not scaled again.
+func findMarginScale(all []claims, room float64) (scale float64) {
+	for {
+		free, marginSum := room, 0.0
+		for _, own := range all {
+			if own.margin*scale >= own.maxMargin {
+				free -= own.maxMargin
+			} else {
+				marginSum += own.margin
+			}
+		}
+		if marginSum == 0 || free >= marginSum {
+			return 1
+		} else if free/marginSum <= scale {
+			return scale
+		}
+		scale = free / marginSum
+	}
 }
 
 // GetShare returns the contract's slot share: the mean count of slots that its floor needs.
@@ -64,13 +88,13 @@ func (b *SlotBudget) GetShare(contract *Contract) float64 {
 
 // GetReserve returns the slots that the contract can claim at any time.
 func (b *SlotBudget) GetReserve(contract *Contract) float64 {
-	share, margin, rest := b.splitConcurrency(contract)
-	return share + margin*b.scales[0] + rest*b.scales[1]
+	own := b.splitConcurrency(contract)
+	return own.share + min(own.margin*b.marginScale, own.maxMargin) + own.rest*b.restScale
 }
 
 // GetLimit returns GetConcurrency as it would be in a model with slots for all claims.
 func (b *SlotBudget) GetLimit(contract *Contract) uint32 {
-	unscaled := SlotBudget{model: b.model, scales: [2]float64{1, 1}}
+	unscaled := SlotBudget{model: b.model, marginScale: 1, restScale: 1}
 	return unscaled.GetConcurrency(contract)
 }
 
