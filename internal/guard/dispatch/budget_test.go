@@ -77,22 +77,49 @@ func TestContractOfLongRequestsWaitsInsteadOfBeingPreempted(t *testing.T) {
 	})
 }
 
+func TestLoweredContractYieldsOnlyItsExcess(t *testing.T) { checkLoweredContract(t) }
+
+func TestNewLeaderReclaimsTheExcessOfALoweredContractAtOnce(t *testing.T) {
+	checkLoweredContract(t, action{3 * time.Second, (*cluster).failOver})
+}
+
 // The first contract's long requests hold most slots when nearly all of its floor goes to the second.
-func TestLoweredContractYieldsOnlyItsExcess(t *testing.T) {
+func checkLoweredContract(t *testing.T, actions ...action) {
 	s := newScenario(fastCancel, shortCommit)
-	s.measureFrom = 0
+	s.measureFrom, s.actions = 0, actions
 	s.tenants = []tenantSpec{
 		{floorRPS: 2400, rate: 2000, stop: 100 * time.Millisecond, size: newFixedSize(time.Minute)},
 		{floorRPS: 1, rate: 2000, start: 3 * time.Second, size: drawInteractiveSize},
 	}
 	s.actions = append(s.actions, action{2 * time.Second, func(c *cluster) {
 		s.tenants[0].floorRPS, s.tenants[1].floorRPS = 400, 2100
-		c.schedulers[0].SetCatalog(c.Now, s.buildCatalog())
+		c.catalog = s.buildCatalog()
+		c.schedulers[0].SetCatalog(c.Now, c.catalog)
 	}})
 	c := s.run()
 	assert.GreaterOrEqual(t, c.tenantResults[1].getOnTimeShare(), 0.999, "%+v", c.tenantResults[1])
 	assert.Positive(t, c.tenantResults[0].preempted)
-	assert.GreaterOrEqual(t, c.tenantResults[0].open, int(c.requests[0].flow.limit))
+	assert.GreaterOrEqual(
+		t,
+		c.tenantResults[0].open,
+		int(c.schedulers[0].inventory.getFlow(&c.requests[0].Features).limit),
+	)
+}
+
+// Each contract sends its default burst once a second, an eighth of its floor, and uses 60% of its slot share.
+func TestConformingStreamsOfABurstAreNotPreempted(t *testing.T) {
+	const reason = "conforming requests are preempted"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		s := newScenario(fastCancel, shortCommit)
+		s.addTenants(4, tenantSpec{floorRPS: 600, burstSize: 73, size: newFixedSize(400 * time.Millisecond), isStream: true})
+		preemptedCount := 0
+		for _, r := range s.run().requests {
+			if r.Conforming && r.outcome.Cause == protocol.CodePreempted {
+				preemptedCount++
+			}
+		}
+		assert.Zero(t, preemptedCount, reason)
+	})
 }
 
 func TestBurstsFarFromTheGuardsAreNotPreempted(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 	"github.com/floorguard/floorguard/internal/worker/simulator"
 )
 
@@ -70,7 +71,7 @@ func TestFloorsHoldOnFewNonPreemptiveWorkers(t *testing.T) {
 	}
 }
 
-func TestJobsThatAreNotShortFillTheUnreservedSlots(t *testing.T) {
+func TestNonPreemptiveSlotsAreLentToJobsThatAreAboutToEnd(t *testing.T) {
 	s := newScenario(neverCancels, shortCommit)
 	s.runTime = 6 * time.Second
 	s.addContracts(0.5, 5*time.Second)
@@ -79,6 +80,7 @@ func TestJobsThatAreNotShortFillTheUnreservedSlots(t *testing.T) {
 	assertLatencyFloor(t, c, contractCount)
 	lending := GetLending(c.catalog)[0]
 	assert.Greater(t, c.useful, 1-float64(lending.ReservedSlots)/float64(lending.Slots))
+	knownbug.ExpectFailure(t, "useful share", func(t *testing.T) { assert.Greater(t, c.useful, 0.6, "useful share") })
 }
 
 func TestShardsShareOneNonPreemptiveSlot(t *testing.T) {
@@ -108,4 +110,5 @@ func TestIdleFloorsOfNonPreemptiveWorkersAreLentToAnotherShard(t *testing.T) {
 	c := s.runOnShards(len(s.tenants))
 	assertLatencyFloor(t, c, contractCount)
 	assert.Greater(t, c.useful, 0.7)
+	knownbug.ExpectFailure(t, "useful share", func(t *testing.T) { assert.Greater(t, c.useful, 0.88, "useful share") })
 }

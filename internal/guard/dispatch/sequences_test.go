@@ -6,9 +6,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
+	"github.com/floorguard/floorguard/internal/testing/virtualcluster"
 )
 
 func TestRequestsOfManySequencesDelayNoContract(t *testing.T) {
@@ -142,6 +144,41 @@ func TestJobsThatStartWithinOneDeadlineLeaveTheReservedSlots(t *testing.T) {
 	assert.Equal(t, 24, len(submitJobsWithMaxTokens(s, testEpoch, 24, 0)))
 	w := s.inventory.pools[0].wideWorker
 	assert.GreaterOrEqual(t, int(w.slots-w.assigned), 14)
+}
+
+// submitJobsBesideReservedWorker submits 16 jobs without MaxTokens to 4 workers of 16 slots, and returns the reserved
+// worker, which declares capacityRPS. The others declare 200 requests/s, and a second contract is idle.
+func submitJobsBesideReservedWorker(t *testing.T, capacityRPS uint32) *worker {
+	t.Helper()
+	workers := make([]protocol.Registration, 4)
+	newScheduler := func(reservedID protocol.WorkerID) *Scheduler {
+		for index := range workers {
+			name := getWorkerName(index)
+			workers[index] = protocol.Registration{
+				Name: name, Address: name, Slots: 16, CapacityRPS: 200, CancelDelay: fastCancel,
+			}
+			if protocol.WorkerID(index+1) == reservedID {
+				workers[index].CapacityRPS = capacityRPS
+			}
+		}
+		s := New(Config{})
+		s.SetCatalog(testEpoch, virtualcluster.BuildCatalog("sim", 1, workers, []virtualcluster.Tenant{
+			{Name: "active", FloorRPS: 400, Deadline: testDeadline}, {Name: "idle", FloorRPS: 250, Deadline: testDeadline},
+		}))
+		return s
+	}
+	reservedID := newScheduler(0).inventory.pools[0].wideWorker.id
+	s := newScheduler(reservedID)
+	w := s.inventory.pools[0].wideWorker
+	require.Equal(t, capacityRPS, w.capacityRPS)
+	require.Equal(t, 16, len(submitJobsWithMaxTokens(s, testEpoch, 16, 0)))
+	return w
+}
+
+func TestJobsWithoutMaxTokensLeaveTheReservedSlotsOfAWorkerOfAnySpeed(t *testing.T) {
+	for _, capacityRPS := range []uint32{150, 200, 400} {
+		assert.Zero(t, submitJobsBesideReservedWorker(t, capacityRPS).assigned, "capacityRPS %d", capacityRPS)
+	}
 }
 
 // runSequencesAfterAFloorIncrease raises the first contract's floor after the long jobs have started on every worker.

@@ -193,3 +193,14 @@ func TestHungLearnerIsReplacedAndRestored(t *testing.T) {
 	learners[0].isHung.Store(false)
 	waitForAnswer(t, client, learners[0])
 }
+
+func TestServerWithAnotherRoleIsRejected(t *testing.T) {
+	authority := pkitest.NewAuthority(t)
+	fake := startFakeLearner(t, authority.Issue(pki.RoleWorker, "worker"), 1)
+	link := newLink(
+		&Config{Credentials: authority.Issue(pki.RoleGuard, "guard"), Logger: slog.New(slog.DiscardHandler)},
+		fake.address,
+	)
+	_, err := link.runStream(t.Context())
+	require.ErrorContains(t, err, "expected one of [learner]")
+}

@@ -195,6 +195,18 @@ func markConforming(tenant history.Tenant, samples []deadlineSample, tolerance i
 	}
 }
 
+// computeMeanWork returns the mean work of the samples that started, which stands for that of the others. The work of
+// any single one could be an outlier, and would let the requests that a scheduler starves excuse each other.
+func computeMeanWork(samples []deadlineSample) float64 {
+	var sum, startedCount float64
+	for index := range samples {
+		if work := samples[index].work; work != 0 {
+			sum, startedCount = sum+float64(work), startedCount+1
+		}
+	}
+	return sum / max(startedCount, 1)
+}
+
 // classifySamples sorts a contract's samples and applies the exclusions that depend on their order.
 // A contract is within its slot share while its work fits a bucket that fills at the share and holds one second of it.
 // With a max_concurrency that the slots cover, it always is.
@@ -207,7 +219,7 @@ func (t *aggregate) classifySamples(tenant history.Tenant, samples []deadlineSam
 	work := tokenBucket{rate: share, depth: share}
 	var second int64
 	var thinHeadroom bool
-	var lastWork float64
+	meanWork := computeMeanWork(samples)
 	for index := range samples {
 		sample := &samples[index]
 		if sample.arrival/history.Second != second {
@@ -219,9 +231,7 @@ func (t *aggregate) classifySamples(tenant history.Tenant, samples []deadlineSam
 			thinHeadroom = 4*float64(lower) < 5*line.exactFloorSum
 		}
 		work.refill(sample.arrival)
-		// A request that never started has no record of its length, so it counts as long as the last one that did.
-		lastWork = cmp.Or(float64(sample.work), lastWork)
-		work.level = max(work.level-lastWork, -work.depth)
+		work.level = max(work.level-cmp.Or(float64(sample.work), meanWork), -work.depth)
 		switch {
 		case !sample.conforming:
 			sample.exclusion = excludedNotConforming

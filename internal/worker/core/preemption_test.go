@@ -113,3 +113,9 @@ func TestExclusiveJobTakesEverySlot(t *testing.T) {
 	)
 	assert.Equal(t, protocol.JobRejected, f.Results[2].State, "another shard's job is returned at once")
 }
+
+func TestJobTakesAtMostItsMaxSlots(t *testing.T) {
+	f := newFixture(core.NewDefaultLimits(), 4, 0)
+	f.sendDispatch(1, func(d *protocol.Dispatch) { d.Size.Sequences, d.Assignment.MaxSlots = 40, 3 })
+	assert.Equal(t, 3, f.worker.GetUsedSlots())
+}

@@ -53,7 +53,7 @@ func (g *generator) startRequest(request workload.Request, scheduled int64) {
 	if tenantCount := len(g.config.APIKeys); request.Has(workload.CrossTenant) && tenantCount > 1 {
 		crossTenant := &call{Request: request, id: c.id, retriesLeft: c.retriesLeft}
 		crossTenant.Tenant = uint16((int(request.Tenant) + 1 + g.random.IntN(tenantCount-1)) % tenantCount)
-		crossTenant.Behavior = workload.CrossTenant | request.Behavior&workload.Stream
+		crossTenant.Behavior = workload.CrossTenant
 		kind := [...]history.Kind{
 			history.KindSubmit, history.KindCrossTenantLookup, history.KindCrossTenantCancel,
 		}[g.random.IntN(3)]
