@@ -1,7 +1,6 @@
 package generator
 
 import (
-	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -21,6 +20,9 @@ import (
 
 // idleTimeout is shorter than a gateway's, so that no request races with the gateway's close.
 const idleTimeout = 30 * history.Second
+
+// minSurplusAge keeps a stalled gateway from taking the connections that the others use, which would slow them too.
+const minSurplusAge = history.Second
 
 // pool holds the idle connections to one gateway, the most recently used last.
 type pool struct {
@@ -84,23 +86,38 @@ func (c *connection) hasUnsentOutput() bool {
 
 func (g *generator) isOpen(c *connection) bool { return g.connections[c.descriptor] == c }
 
-// closeIdlest closes the least recently used connection of the largest pool, and reports whether there was one.
+// closeSurplus closes a connection that has been idle for minSurplusAge, and reports whether there was one.
 // Each pool grows to its gateway's longest stall, so the idle connections of all can exhaust the descriptors.
-func (g *generator) closeIdlest() bool {
-	largest := slices.MaxFunc(g.pools, func(a, b *pool) int { return cmp.Compare(len(a.idle), len(b.idle)) })
-	if len(largest.idle) == 0 {
+func (g *generator) closeSurplus() bool {
+	if g.tickTime < g.nextSurplusSearch {
 		return false
 	}
-	g.closeConnection(largest.idle[0], history.FailureNone)
-	return true
+	for _, p := range g.pools {
+		if len(p.idle) > 0 && p.idle[0].deadline-idleTimeout+minSurplusAge <= g.tickTime {
+			g.closeConnection(p.idle[0], history.FailureNone)
+			return true
+		}
+	}
+	g.nextSurplusSearch = g.tickTime + tick
+	return false
+}
+
+// openDescriptor returns a new socket. At the descriptor limit it makes no system call, which would cost as much as a
+// request.
+func (g *generator) openDescriptor(family int) (int, error) {
+	if g.isAtDescriptorLimit && !g.closeSurplus() {
+		return 0, unix.EMFILE
+	}
+	descriptor, err := openSocket(family)
+	if g.isAtDescriptorLimit = errors.Is(err, unix.EMFILE); g.isAtDescriptorLimit {
+		return g.openDescriptor(family)
+	}
+	return descriptor, err
 }
 
 // connect starts to open a connection. Requests may be written to it at once.
 func (g *generator) connect(p *pool) (*connection, history.Failure) {
-	descriptor, err := openSocket(p.family)
-	if errors.Is(err, unix.EMFILE) && g.closeIdlest() {
-		descriptor, err = openSocket(p.family)
-	}
+	descriptor, err := g.openDescriptor(p.family)
 	if err != nil {
 		return nil, history.FailureNotSent
 	}
@@ -315,7 +332,7 @@ func (g *generator) acquireResponse() *response {
 func (g *generator) closeConnection(c *connection, failure history.Failure) {
 	g.poller.forget(c.descriptor)
 	_ = unix.Close(c.descriptor) // The descriptor is released whatever the result.
-	g.connections[c.descriptor] = nil
+	g.connections[c.descriptor], g.isAtDescriptorLimit = nil, false
 	if c.tls != nil {
 		c.tls.stopHandshake()
 	}

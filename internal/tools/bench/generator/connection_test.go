@@ -33,11 +33,14 @@ func TestIdleConnectionYieldsItsDescriptor(t *testing.T) {
 	var limit unix.Rlimit
 	require.NoError(t, unix.Getrlimit(unix.RLIMIT_NOFILE, &limit))
 	require.NoError(t, unix.Setrlimit(unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: uint64(idle.descriptor + 1), Max: limit.Max}))
+	_, earlyFailure := g.connect(g.pools[1])
+	g.tickTime += minSurplusAge
 	_, firstFailure := g.connect(g.pools[1])
 	_, secondFailure := g.connect(g.pools[1])
 	require.NoError(t, unix.Setrlimit(unix.RLIMIT_NOFILE, &limit))
 	g.closeExpired(0)
 
+	assert.Equal(t, history.FailureNotSent, earlyFailure)
 	assert.Equal(t, history.FailureNone, firstFailure)
 	assert.Empty(t, g.pools[0].idle)
 	assert.Equal(t, history.FailureNotSent, secondFailure)

@@ -87,6 +87,9 @@ type generator struct {
 	// connections is indexed by descriptor.
 	connections   []*connection
 	dirtySessions []*connection
+	// isAtDescriptorLimit lasts until the next close. closeSurplus finds nothing before nextSurplusSearch.
+	isAtDescriptorLimit bool
+	nextSurplusSearch   int64
 	// hasUnreadInput says that a read of this iteration filled its buffer.
 	hasUnreadInput bool
 	freeResponses  []*response
