@@ -17,6 +17,8 @@ const (
 	backupSuffix = ".backup"
 	// tailBytes is the size of a torn or zeroed tail.
 	tailBytes = 32
+	// sectorBytes is the unwritten part of a torn write. It also covers the zeros that end the last complete write.
+	sectorBytes = 512
 )
 
 func (o operation) checkDataDirectory() error {
@@ -86,7 +88,7 @@ func damageFile(path, kind string) error {
 	case scenario.DamageTruncate:
 		err = file.Truncate(int64(length / 2))
 	case scenario.DamageTear:
-		_, err = file.WriteAt(bytes.Repeat([]byte{0xa5}, tailBytes), int64(length+tailBytes))
+		_, err = file.WriteAt(bytes.Repeat([]byte{0xa5}, tailBytes), int64(length+sectorBytes))
 	case scenario.DamageZeroTail:
 		_, err = file.WriteAt(make([]byte, min(tailBytes, length)), int64(max(length-tailBytes, 0)))
 	}
