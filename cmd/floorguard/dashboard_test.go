@@ -37,6 +37,10 @@ func TestDashboardDataNeedsAnAdminToken(t *testing.T) {
 			{"/", "", http.StatusOK},
 			{"/v1/status", "", http.StatusUnauthorized},
 			{"/v1/activity?windows=1", c.file.APIKeys["acme"], http.StatusUnauthorized},
+			{"/v1/history?range=1h", "", http.StatusUnauthorized},
+			{"/v1/history?range=2h", c.file.AdminToken, http.StatusBadRequest},
+			{"/v1/status?page=-1", c.file.AdminToken, http.StatusBadRequest},
+			{"/v1/status?page=9223372036854775807&search=%00", c.file.AdminToken, http.StatusOK},
 			{"/v1/activity?windows=121", c.file.AdminToken, http.StatusBadRequest},
 			{"/v1/activity?windows=120", c.file.AdminToken, http.StatusOK},
 		} {
@@ -64,6 +68,7 @@ func TestDashboardInChromium(t *testing.T) {
 			map[bool]int{true: 200, false: 1}[index == 1],
 		)
 	}
+	tenants.WriteString("- {name: hobby}\n")
 	c := startDev(
 		t,
 		t.TempDir(),
@@ -83,6 +88,7 @@ func TestDashboardInChromium(t *testing.T) {
 	// The first two tenants are on different shards.
 	c.startLoad(c.file.APIKeys[markupName])
 	c.startLoad(c.file.APIKeys["tenant-1"])
+	c.startLoad(c.file.APIKeys["hobby"])
 	runNodeTest(
 		t,
 		"dashboard.test.js",

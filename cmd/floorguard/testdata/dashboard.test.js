@@ -43,7 +43,7 @@ await test("the link from dev signs in, and its token leaves the address bar", a
   await page.evaluate(() => sessionStorage.clear());
   await page.goto("about:blank");
   await page.goto(link.href);
-  await waitForText("#tiles", "4,000 tenants");
+  await waitForText("#tiles", "4,001 tenants");
   assert.equal(page.url(), `${link.origin}/`);
 });
 
@@ -65,6 +65,7 @@ await test("the charts show the load of both shards", async () => {
 
 await test("a tenant's name stays text", async () => {
   await page.getByLabel("Filter contracts").fill("<img");
+  await waitForText("#page", "1–1 of 1");
   assert.deepEqual(await page.locator("#contract-table button").allTextContents(), [markupName]);
   assert.equal(await page.locator("#content img").count(), 0);
 });
@@ -72,12 +73,53 @@ await test("a tenant's name stays text", async () => {
 await test("4,000 contracts are paged, ordered and filtered", async () => {
   await page.getByLabel("Filter contracts").fill("");
   await page.getByLabel("Order of contracts").selectOption("name");
+  await waitForText("#page", "1–10 of 4,000");
   await page.getByLabel("Next page").click();
   await waitForText("#page", "11–20 of 4,000");
   assert.equal(await page.locator("#contract-table button").first().textContent(), "tenant-10");
   assert.ok((await page.locator("*").count()) < 1000);
   await page.getByLabel("Filter contracts").fill("TENANT-3999");
   await waitForText("#page", "1–1 of 1");
+});
+
+await test("a best-effort tenant is found, with its requests of the last hour and day", async () => {
+  await page.getByLabel("Filter contracts").fill("hobby");
+  await page.getByRole("button", { name: "hobby", exact: true }).click();
+  await waitForText("#contract-title", "hobby / best-effort");
+  for (const range of ["Last 24 hours", "Last hour"]) {
+    await page.getByLabel("Time range").selectOption(range);
+    await waitForText(".range-label", range.toLowerCase());
+    await waitForText("#past-tenant-chart", /Assured 0 Best-effort [1-9]/);
+    await waitForText("#past-traffic-chart", /Assured [1-9]/);
+    await waitForText("#past-latency-chart", /p99 [1-9]/);
+  }
+});
+
+await test("a poll keeps the focus and the selected text, and is small", async () => {
+  await page.getByLabel("Filter contracts").fill("");
+  await waitForText("#page", "1–10 of 4,000");
+  const button = page.getByRole("button", { name: "tenant-1", exact: true });
+  await button.focus();
+  await page
+    .locator("#guards td")
+    .first()
+    .evaluate((cell) => getSelection()?.selectAllChildren(cell));
+  for (const path of ["status", "activity", "history", "status", "activity"]) {
+    const response = await page.waitForResponse(new RegExp(`/v1/${path}`));
+    assert.ok((await response.body()).length < 50_000, path);
+  }
+  assert.deepEqual(await page.evaluate(() => [document.activeElement?.textContent, String(getSelection())]), [
+    "tenant-1",
+    "guard-1",
+  ]);
+});
+
+await test("the alarm columns stay in view beside a long name", async () => {
+  await page.setViewportSize({ width: 700, height: 1000 });
+  await waitForText("#contract-table button", markupName);
+  const box = await page.locator("#contract-table th", { hasText: "Late" }).boundingBox();
+  assert.ok(box && box.x + box.width <= 700);
+  await page.setViewportSize({ width: 1440, height: 1000 });
 });
 
 await test("a dead worker shows as a shortfall", async () => {
@@ -99,11 +141,17 @@ await test("a dead learner and a silent gateway show as warnings", async () => {
   } finally {
     process.kill(gatewayPid, "SIGCONT");
   }
+  await page.locator("#warnings li", { hasText: "gateway-1" }).waitFor({ state: "detached" });
 });
 
 await test("the page outlives a guard, and shows a lost majority as unknown load", async () => {
   process.kill(Number(getVariable("GUARD_1_PID")), "SIGKILL");
   await waitForText("#guards tr", /guard-1.*control down/);
+  await page.reload();
+  for (const text of ["guard guard-1 is down", 'gateway "gateway-1" sends no counts', 'model "sim" has a shortfall']) {
+    await waitForText("#events tr", text);
+  }
+  await waitForText("#recent", /\d problems in the last \d+ (s|min)/);
   process.kill(Number(getVariable("GUARD_2_PID")), "SIGKILL");
   await waitForText("#health", "Stale");
   await waitForText("#traffic-chart", "Assured –");

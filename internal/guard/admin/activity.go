@@ -209,12 +209,3 @@ func (a *ShardActivity) addContract(current *catalog.Catalog, contract *catalog.
 	}
 	a.Contracts = append(a.Contracts, added)
 }
-
-// GetActivity returns the live counts of the last windowCount complete windows.
-func (c *Client) GetActivity(ctx context.Context, windowCount int) (*Activity, error) {
-	result := new(Activity)
-	return result, c.sendWithRetries(
-		ctx,
-		apiCall{method: http.MethodGet, path: fmt.Sprintf("/v1/activity?windows=%d", windowCount), result: result},
-	)
-}

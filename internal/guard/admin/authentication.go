@@ -12,7 +12,7 @@ import (
 )
 
 // statusPaths are served from a stale catalog to a client whose certificate needs no catalog to be checked.
-var statusPaths = []string{"/v1/status", "/v1/activity", "/v1/node"}
+var statusPaths = []string{"/v1/status", "/v1/activity", historyPath, "/v1/node"}
 
 // previewPaths accept a read-only token in a POST request. routeApply refuses one that would change something.
 var previewPaths = []string{applyPath, planPath}

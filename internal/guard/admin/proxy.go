@@ -3,8 +3,8 @@ package admin
 import (
 	"context"
 	"crypto/subtle"
+	"encoding/json"
 	"net/http"
-	"strconv"
 	"strings"
 	"time"
 
@@ -14,7 +14,7 @@ import (
 // proxyTimeout bounds one request of the dashboard, which polls again a second later.
 const proxyTimeout = 2 * time.Second
 
-// NewDashboardProxy returns a handler that serves the dashboard and relays its two queries to whichever
+// NewDashboardProxy returns a handler that serves the dashboard and relays its queries to whichever
 // guard answers. It presents only the browser's token, never the client's own, and the operator
 // certificate only for a browser that has the client's token.
 func (c *Client) NewDashboardProxy() http.Handler {
@@ -45,13 +45,15 @@ func (c *Client) NewDashboardProxy() http.Handler {
 			writeResponse(writer, result, err)
 		})
 	}
-	addQuery(
-		"/v1/status",
-		func(ctx context.Context, client *Client, _ *http.Request) (any, error) { return client.GetStatus(ctx) },
-	)
-	addQuery("/v1/activity", func(ctx context.Context, client *Client, r *http.Request) (any, error) {
-		windowCount, _ := strconv.Atoi(r.URL.Query().Get("windows")) // The guard refuses 0.
-		return client.GetActivity(ctx, windowCount)
+	addQuery("/v1/status", func(ctx context.Context, client *Client, r *http.Request) (any, error) {
+		return client.getStatus(ctx, "?"+r.URL.RawQuery)
 	})
+	for _, path := range []string{"/v1/activity", historyPath} {
+		addQuery(path, func(ctx context.Context, client *Client, r *http.Request) (any, error) {
+			result := new(json.RawMessage)
+			call := apiCall{method: http.MethodGet, path: path + "?" + r.URL.RawQuery, result: result}
+			return result, client.sendWithRetries(ctx, call)
+		})
+	}
 	return mux
 }

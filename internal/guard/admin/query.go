@@ -9,7 +9,8 @@ import (
 
 // queryParameters has the parameters of each GET route that takes any, by the last element of its path.
 var queryParameters = map[string][]string{
-	"status":   {"summary"},
+	"status":   {"summary", "page", "search", "order", "tenant", "model"},
+	"history":  {"range", "tenant"},
 	"node":     {"summary"},
 	"activity": {"windows", "tenant"},
 	"segments": {"through"},
@@ -25,6 +26,10 @@ func checkQuery(r *http.Request) error {
 	values, err := urlquery.Parse(r.URL.RawQuery, allowed, "tenant")
 	if err != nil {
 		return &Error{http.StatusBadRequest, err.Error()}
+	}
+	if path.Base(r.URL.Path) == "status" && !values.Has("page") &&
+		(values.Has("search") || values.Has("order") || values.Has("tenant") || values.Has("model")) {
+		return &Error{http.StatusBadRequest, "without the query parameter page, this route accepts summary only"}
 	}
 	if summary := values.Get("summary"); values.Has("summary") && summary != "true" && summary != "false" {
 		return &Error{http.StatusBadRequest, `the query parameter "summary" must be true or false`}

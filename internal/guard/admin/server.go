@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/base/wait"
@@ -43,6 +44,7 @@ type server struct {
 	credentials               *pki.Credentials
 	peers                     caller
 	fullStatus, summaryStatus *sharedStatus
+	history                   *historyRecorder
 }
 
 // request is an authenticated request.
@@ -71,7 +73,13 @@ func Serve(ctx context.Context, address string, credentials *pki.Credentials, no
 		peers:         newCaller(credentials.GetClientConfig(pki.RoleGuard), &credentials.Revocations),
 		fullStatus:    newSharedStatus(),
 		summaryStatus: newSharedStatus(),
+		history:       &historyRecorder{shards: map[protocol.ShardID]*shardRecord{}},
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	var recorder sync.WaitGroup
+	defer recorder.Wait()
+	defer cancel()
+	recorder.Go(func() { s.history.run(ctx, node) })
 	defer s.peers.httpClient.CloseIdleConnections()
 	return ops.ServeHTTP(ctx, tls.NewListener(listener, credentials.GetOptionalClientServerConfig()), s.buildRoutes())
 }
@@ -80,6 +88,7 @@ func (s *server) buildRoutes() http.Handler {
 	routes := map[string]handler{
 		"GET /v1/status":                    s.getStatus,
 		"GET /v1/activity":                  s.getActivity,
+		"GET " + historyPath:                s.getHistory,
 		"GET /v1/node":                      s.getNodeReport,
 		"POST " + applyPath:                 s.routeApply,
 		"POST " + planPath:                  s.routeToControlLeader(s.planTenants),

@@ -25,7 +25,11 @@ func (s *server) getStatus(ctx context.Context, r *request) (any, error) {
 	if r.isSummary() {
 		shared = s.summaryStatus
 	}
-	return shared.getStatus(ctx, r.token, func() *Status { return s.gatherStatus(ctx, r) })
+	status, err := shared.getStatus(ctx, r.token, func() *Status { return s.gatherStatus(ctx, r) })
+	if err != nil || !r.URL.Query().Has("page") {
+		return status, err
+	}
+	return selectPage(status, r.URL.Query())
 }
 
 func (s *server) gatherStatus(ctx context.Context, r *request) *Status {

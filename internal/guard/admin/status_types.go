@@ -35,6 +35,8 @@ type Status struct {
 	// Warnings describes what needs attention but fails no check, since no restart makes it worse.
 	Warnings []string `json:"warnings"`
 	ZoneReport
+	// Page is set if the query has one.
+	Page *StatusPage `json:"page,omitempty"`
 }
 
 // GroupStatus describes one Raft group.

@@ -64,7 +64,8 @@ type ContractTotals struct {
 
 // account is the counts of the ledger's account with the same index.
 type account struct {
-	totals ContractTotals
+	// sampledTotals are the settled totals at the last TakeSample.
+	totals, sampledTotals ContractTotals
 	// windows holds window w at index w % WindowCount.
 	windows [WindowCount]Window
 	// latestEnded has the conforming tickets of latestEndedWindow, the last window in which any ended.
@@ -114,12 +115,14 @@ type Collector struct {
 	// lateStreams are the open tickets that a gateway has listed in protocol.Counts.LateStreams.
 	lateStreams map[protocol.DecisionID]bool
 	rates       rateMeter
+	pending     pendingSample
 }
 
 // Reset starts counting for a new or restored ledger.
 func (c *Collector) Reset(state *ledger.Ledger) {
 	c.accounts = nil
 	c.rates = rateMeter{}
+	c.resetPending(state.Time)
 	c.lateStreams = map[protocol.DecisionID]bool{}
 	c.plans = state.Plans
 	c.OpenTickets, c.UnsettledTickets = state.GetOpenTicketCount(), state.GetUnsettledCount()
@@ -284,6 +287,9 @@ func (c *Collector) countDecision(state *ledger.Ledger, decision *record.Decisio
 	}
 	attempt := &decision.Attempt
 	index, found := state.FindAccount(attempt.Tenant, attempt.Model)
+	if found {
+		c.selectPending(state, index).addDecision(decision)
+	}
 	if !found || decision.Cause == protocol.CodeRequestIDConflict || decision.Cause == protocol.CodeRequestIDExpired {
 		return
 	}
@@ -324,6 +330,8 @@ func (c *Collector) countOutcome(state *ledger.Ledger, ticket *ledger.Ticket, ou
 			*recent = latencyWindow{window: now}
 		}
 		recent.add(latency)
+	} else {
+		c.selectPending(state, ticket.Account).Failed++
 	}
 	if ticket.Class != protocol.Assured {
 		return
@@ -371,6 +379,9 @@ func (c *Collector) addGatewayCounts(state *ledger.Ledger, counts *protocol.Coun
 	}
 	for _, shed := range counts.Shed {
 		c.selectCounts(state, shed.Model).Shed[min(int(shed.Cause), codeCount-1)] += uint64(shed.Count)
+		if state.Time >= c.StartTime {
+			c.pending.shed[shed.Tenant] += uint64(shed.Count)
+		}
 		if shed.Model != 0 {
 			c.countShed(state, &shed, shed.Model)
 			continue

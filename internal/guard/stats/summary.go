@@ -102,12 +102,7 @@ func (c *Collector) Summarize(state *ledger.Ledger, current *catalog.Catalog, no
 		summary.CountedWindow = min(summary.CountedWindow, gap.First-1)
 	}
 	summary.IsIncomplete = len(c.ListGaps(gateways, summary.CountedWindow-MinuteWindowCount+1, now)) > 0
-	for _, gateway := range gateways {
-		expected := now - silenceWindowCount
-		if gateway.IsOpen() && gateway.Windows.First <= expected && !c.coverage.HasCounted(gateway.Incarnation, expected) {
-			summary.SilentGateways = append(summary.SilentGateways, gateway.Incarnation)
-		}
-	}
+	summary.SilentGateways = c.ListSilentGateways(gateways, now)
 	summary.DecisionRates = c.rates.getRates(state, max(state.Time, now.Start()))
 	contracts := make([]Contract, len(state.GetAccounts()))
 	c.countOpenTickets(state, &current.Clocks, contracts)
@@ -126,6 +121,17 @@ func (c *Collector) Summarize(state *ledger.Ledger, current *catalog.Catalog, no
 		}
 	}
 	return summary
+}
+
+// ListSilentGateways returns the open registrations whose counts have stopped.
+func (c *Collector) ListSilentGateways(gateways catalog.Gateways, now protocol.Window) (silent []protocol.Incarnation) {
+	for _, gateway := range gateways {
+		expected := now - silenceWindowCount
+		if gateway.IsOpen() && gateway.Windows.First <= expected && !c.coverage.HasCounted(gateway.Incarnation, expected) {
+			silent = append(silent, gateway.Incarnation)
+		}
+	}
+	return silent
 }
 
 // GetMinuteLatency returns the latencies of the tickets that completed in the last minute.

@@ -1,5 +1,5 @@
 // Package dashboard holds the operator's web page. The files contain no data: the page polls
-// /v1/status and /v1/activity of its own origin with the admin token that the operator gives it.
+// /v1/status, /v1/activity and /v1/history of its own origin with the admin token that the operator gives it.
 package dashboard
 
 import (

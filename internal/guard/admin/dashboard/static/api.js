@@ -14,8 +14,20 @@
 /**
  * @typedef {{stale: boolean, time: string, reported_by: string, problems: string[], warnings: string[], control: Group,
  *   shards: (Group & {id: number})[], members: {name: string}[], models: Model[], learner: {mode: string, reason?: string},
- *   workers: NodeHealth[], gateways: NodeHealth[], learners: NodeHealth[], contracts: Contract[], tenants: string[]}} Status
+ *   workers: NodeHealth[], gateways: NodeHealth[], learners: NodeHealth[], contracts: Contract[], page: Page}} Status
  */
+/**
+ * @typedef {{index: number, size: number, match_count: number, tenant_count: number, selected: Contract | null,
+ *   last_minute: Counts | null, incomplete: boolean, worker_states: Record<string, number>,
+ *   gateway_states: Record<string, number>}} Page
+ */
+/** @typedef {Record<"assured" | "best_effort" | "refused" | "failed" | "floor_missed" | "deadline_missed", number>} TenantCounts */
+/**
+ * @typedef {{start: number, seconds: number, total: TenantCounts, tenant: TenantCounts | null,
+ *   latency: Record<string, number[]>, missed_tenants?: string[], incomplete?: boolean}} Interval
+ */
+/** @typedef {{start: string, end: string, text: string, problem: boolean}} ClusterEvent */
+/** @typedef {{step_seconds: number, shards: {intervals: Interval[]}[], events: ClusterEvent[], events_since: string}} Past */
 /**
  * @typedef {{id: number, leader: string, time: string, totals: Record<string, number>, overrides: Record<string, number>,
  *   latency: Record<string, number[]>, minute_latency: number[], gaps: [number, number][],
@@ -44,9 +56,14 @@ async function fetchJson(path, token) {
   return body;
 }
 
-/** @param {string} token */
-export async function fetchStatus(token) {
-  return /** @type {Status} */ (await fetchJson("v1/status", token));
+/** @param {string} token @param {Record<string, string>} query selects a page of contracts. */
+export async function fetchStatus(token, query) {
+  return /** @type {Status} */ (await fetchJson(`v1/status?${new URLSearchParams(query)}`, token));
+}
+
+/** @param {string} token @param {{range: string, tenant: string}} query */
+export async function fetchPast(token, query) {
+  return /** @type {Past} */ (await fetchJson(`v1/history?${new URLSearchParams(query)}`, token));
 }
 
 /** @param {string} token @param {number} windowCount @param {string[]} tenants are those whose windows are needed. */

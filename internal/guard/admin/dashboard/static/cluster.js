@@ -1,7 +1,7 @@
 // The panels about the whole cluster: summary tiles, traffic, latency, the learner, capacity and nodes.
 
 import { renderChart } from "./chart.js";
-import { createBadge, createHtml, createTable, formatCount, formatNumber, getElement, getInput } from "./dom.js";
+import { createBadge, createHtml, createTable, formatCount, formatNumber, getInput, updateElement } from "./dom.js";
 import { getLastValue, listPoints, sumValues } from "./history.js";
 
 /** @import {NodeHealth, Status} from "./api.js" */
@@ -19,8 +19,6 @@ const STATE_COLORS = {
   avoided: "amber",
   unconfirmed: "amber",
 };
-const MAX_NODE_CELLS = 2500;
-const MAX_NODE_ROWS = 50;
 
 /** @param {string} state */
 function getStateColor(state) {
@@ -34,10 +32,8 @@ function listSeries(samples, lines) {
 
 /** @param {Status} status @param {string} label @param {"floor_missed" | "deadline_missed"} field @param {string} alarmColor */
 function describeMisses(status, label, field, alarmColor) {
-  const minutes = status.contracts.map((contract) => contract.last_minute);
-  const isUnknown = minutes.length > 0 && minutes.every((minute) => !minute);
-  const count = isUnknown ? Number.NaN : sumValues(minutes.map((minute) => minute?.[field] ?? 0));
-  const isIncomplete = status.stale || minutes.some((minute) => !minute || minute.incomplete);
+  const count = status.page.last_minute?.[field] ?? Number.NaN;
+  const isIncomplete = status.page.incomplete;
   const notes = ["requests in the last 60 s", ...(isIncomplete ? ["some counts are missing"] : [])];
   return [label, formatCount(count, isIncomplete), count ? alarmColor : isIncomplete ? "" : "green", notes.join("; ")];
 }
@@ -63,7 +59,7 @@ export function renderTiles(status, history) {
       "Admitted",
       `${formatNumber(getLatest("totals/assured") + getLatest("totals/best_effort"))}/s`,
       "",
-      `${formatNumber(status.tenants.length)} tenants`,
+      `${formatNumber(status.page.tenant_count)} tenants`,
     ],
     describeMisses(status, "Floor missed", "floor_missed", "red"),
     describeMisses(status, "Late", "deadline_missed", "amber"),
@@ -78,7 +74,8 @@ export function renderTiles(status, history) {
     ["Latency p99", `${formatNumber(history.minuteP99)} ms`, "", "completed in the last 60 s"],
     describeLearner(status, getLatest("totals/proposed")),
   ];
-  getElement("tiles").replaceChildren(
+  updateElement(
+    "tiles",
     ...tiles.map(([label = "", value = "", color, note = ""]) =>
       createHtml(
         "div",
@@ -136,7 +133,7 @@ export function renderClusterCharts(status, history) {
     ["Shortfall", "red", `${selector.value}/shortfall_rps`],
   ]);
   renderChart("capacity-chart", capacity, end);
-  getElement("lending").textContent = status.models.find(({ name }) => name === selector.value)?.lending ?? "";
+  updateElement("lending", status.models.find(({ name }) => name === selector.value)?.lending ?? "");
 }
 
 /** @param {Status} status */
@@ -163,18 +160,26 @@ export function renderGuards(status) {
     );
     return [name, createHtml("div", { class: "replicas" }, ...badges)];
   });
-  getElement("guards").replaceChildren(createTable(["Guard", "Replicas"], rows));
+  updateElement("guards", createTable(["Guard", "Replicas"], rows));
 }
 
-/** @param {string} id @param {string} heading @param {NodeHealth[]} nodes are workers, gateways or learners. */
-export function renderNodes(id, heading, nodes) {
-  /** @type {Map<string, number>} */
-  const stateCounts = new Map();
-  for (const { state } of nodes) stateCounts.set(state, (stateCounts.get(state) ?? 0) + 1);
-  const legend = [...stateCounts].map(([state, count]) =>
+/** @param {NodeHealth[]} nodes */
+export function countStates(nodes) {
+  /** @type {Record<string, number>} */
+  const stateCounts = {};
+  for (const { state } of nodes) stateCounts[state] = (stateCounts[state] ?? 0) + 1;
+  return stateCounts;
+}
+
+/**
+ * @param {string} id @param {string} heading @param {NodeHealth[]} nodes are some workers, gateways or learners.
+ * @param {Record<string, number>} stateCounts counts all of them.
+ */
+export function renderNodes(id, heading, nodes, stateCounts) {
+  const legend = Object.entries(stateCounts).map(([state, count]) =>
     createHtml("span", { class: getStateColor(state) }, `${state} `, createHtml("b", {}, formatNumber(count))),
   );
-  const cells = (nodes.length > MAX_NODE_CELLS ? [] : nodes).map((node) =>
+  const cells = (nodes.length < sumValues(Object.values(stateCounts)) ? [] : nodes).map((node) =>
     createHtml("span", {
       class: getStateColor(node.state),
       title: `${node.name}: ${node.state}${node.slots ? `, ${node.assigned}${node.assigned_incomplete ? "?" : ""} of ${node.slots} slots` : ""}`,
@@ -182,11 +187,11 @@ export function renderNodes(id, heading, nodes) {
   );
   const rows = nodes
     .filter(({ state }) => state !== "live")
-    .slice(0, MAX_NODE_ROWS)
     .map((node) => [node.name, createBadge(node.state, getStateColor(node.state)), node.reason ?? ""]);
-  getElement(id).replaceChildren(
+  updateElement(
+    id,
     createHtml("div", { class: "legend" }, ...(legend.length ? legend : ["None reported"])),
-    createHtml("div", { class: cells.length > 300 ? "cells dense" : "cells" }, ...cells),
+    createHtml("div", { class: "cells" }, ...cells),
     rows.length ? createTable([heading, "State", "Reason"], rows) : "",
   );
 }

@@ -1,46 +1,37 @@
 // The table of contracts, and the charts of the selected one. Only one page of rows is in the document.
 
 import { createSparkline, renderChart } from "./chart.js";
-import { createBadge, createHtml, createTable, formatCount, formatNumber, getElement, getInput } from "./dom.js";
+import {
+  createBadge,
+  createHtml,
+  createTable,
+  formatCount,
+  formatNumber,
+  getElement,
+  getInput,
+  updateElement,
+} from "./dom.js";
 import { getContractKey, getFloor } from "./history.js";
 
-/** @import {Contract, Counts} from "./api.js" */
+/** @import {Contract, Status} from "./api.js" */
 /** @import {History, Point} from "./history.js" */
 
-const PAGE_SIZE = 10;
 const SPARKLINE_SECONDS = 60;
-const nameCollator = new Intl.Collator("en", { numeric: true });
+/** Each column's name and time span. */
 const HEADINGS = [
-  "Tenant",
-  "Model",
-  "State",
-  "Last minute",
-  "Offered",
-  "Admitted",
-  "Floor",
-  "Mean ms",
-  "Floor missed",
-  "Late",
+  ["Tenant", ""],
+  ["Model", ""],
+  ["State", "now"],
+  ["Load", "last 60 s"],
+  ["Offered", "in 1 s"],
+  ["Admitted", "in 1 s"],
+  ["Floor", "per s"],
+  ["Mean ms", "last 60 s"],
+  ["Floor missed", "last 60 s"],
+  ["Late", "last 60 s"],
 ];
 
 /** @typedef {ReturnType<History["getContractSeries"]>} GetPoints */
-
-/** @param {keyof Counts} field @returns {(a: Contract, b: Contract) => number} */
-function orderByCount(field) {
-  return (a, b) => (b.last_minute?.[field] ?? 0) - (a.last_minute?.[field] ?? 0);
-}
-
-/** @type {Record<string, (a: Contract, b: Contract) => number>} */
-const ORDERS = {
-  problems: (a, b) =>
-    orderByCount("floor_missed")(a, b) ||
-    orderByCount("deadline_missed")(a, b) ||
-    Number(b.state === "shortfall") - Number(a.state === "shortfall") ||
-    Number(Boolean(b.warning)) - Number(Boolean(a.warning)) ||
-    getFloor(b) - getFloor(a),
-  offered: orderByCount("offered"),
-  name: (a, b) => nameCollator.compare(a.tenant, b.tenant),
-};
 
 /** @param {GetPoints} getPoints @param {number} [seconds] */
 function listTrafficSeries(getPoints, seconds) {
@@ -79,6 +70,9 @@ function createStateBadge({ state, reason, problem, warning }) {
 /** @param {Contract} contract @param {History} history */
 function listCells(contract, history) {
   const { last_window: window, last_minute: minute } = contract;
+  const attributes = { type: "button", class: "tenant", title: contract.tenant, value: getContractKey(contract) };
+  const button = createHtml("button", attributes, contract.tenant);
+  if (!contract.model) return [button, "", createStateBadge(contract), ...HEADINGS.slice(3).map(() => "")];
   const getPoints = history.getContractSeries(contract);
   const series = contract.floor_tokens_per_second
     ? listWeightedSeries(getPoints, SPARKLINE_SECONDS)
@@ -86,11 +80,7 @@ function listCells(contract, history) {
   const createMissCount = (count = Number.NaN) =>
     createHtml("span", { class: count ? "alarm" : "muted" }, formatCount(count, minute?.incomplete ?? false));
   return [
-    createHtml(
-      "button",
-      { type: "button", class: "tenant", title: contract.tenant, value: getContractKey(contract) },
-      contract.tenant,
-    ),
+    button,
     createHtml("span", { class: "name", title: contract.model }, contract.model),
     createStateBadge(contract),
     createSparkline(
@@ -109,7 +99,9 @@ function listCells(contract, history) {
 
 /** @param {Contract | undefined} contract @param {History} history */
 function renderDetails(contract, history) {
-  getElement("contract-title").textContent = contract ? `${contract.tenant} / ${contract.model}` : "No contract";
+  const title = contract ? `${contract.tenant} / ${contract.model || "best-effort"}` : "No contract";
+  updateElement("contract-title", title);
+  getElement("contract-charts").hidden = contract?.model === "";
   /** @type {GetPoints} */
   const getPoints = contract ? history.getContractSeries(contract) : () => [];
   const isTokenFloor = Boolean(contract?.floor_tokens_per_second);
@@ -142,25 +134,25 @@ function findRowKey({ target }) {
   return target instanceof Element ? target.closest("tr")?.querySelector("button")?.value : undefined;
 }
 
-/** The table's filter, order, page and selection. */
+/** The table's filter, order, page and selection. The guard applies them. */
 export class ContractView {
-  /** @type {Contract[]} */
-  contracts = [];
   #history;
   #pageIndex = 0;
   #selectedKey = "";
+  #onChange;
 
-  /** @param {History} history */
-  constructor(history) {
+  /** @param {History} history @param {() => void} onChange is called when getQuery has a new result. */
+  constructor(history, onChange) {
     this.#history = history;
+    this.#onChange = onChange;
     const showPage = (/** @type {number} */ index) => {
-      this.#pageIndex = index;
-      this.render();
+      this.#pageIndex = Math.max(index, 0);
+      onChange();
     };
     for (const id of ["search", "order"]) getElement(id).addEventListener("input", () => showPage(0));
     getElement("previous").addEventListener("click", () => showPage(this.#pageIndex - 1));
     getElement("next").addEventListener("click", () => showPage(this.#pageIndex + 1));
-    // A poll may replace the row while it is pressed, which prevents a click. Scrolling ends without a pointerup.
+    // A poll may put another contract in the row while it is pressed. Scrolling ends without a pointerup.
     const table = getElement("contract-table");
     /** @type {string | undefined} */
     let pressedKey;
@@ -181,45 +173,45 @@ export class ContractView {
   #selectContract(key) {
     if (!key || key === this.#selectedKey) return;
     this.#selectedKey = key;
-    this.render();
+    this.#onChange();
   }
 
-  #computePage() {
-    const query = getInput("search").value.trim().toLowerCase();
-    const matches = this.contracts.filter(({ tenant, model }) => `${tenant} ${model}`.toLowerCase().includes(query));
-    matches.sort(ORDERS[getInput("order").value]);
-    const lastPageIndex = Math.max(Math.ceil(matches.length / PAGE_SIZE) - 1, 0);
-    this.#pageIndex = Math.min(this.#pageIndex, lastPageIndex);
-    const first = this.#pageIndex * PAGE_SIZE;
-    const page = matches.slice(first, first + PAGE_SIZE);
-    const selected = this.contracts.find((contract) => getContractKey(contract) === this.#selectedKey) ?? page[0];
-    return { page, selected, first, lastPageIndex, matchCount: matches.length };
+  getQuery() {
+    const [tenant = "", model = ""] = /** @type {string[]} */ (JSON.parse(this.#selectedKey || "[]"));
+    const [search, order] = [getInput("search").value, getInput("order").value];
+    return { page: String(this.#pageIndex), search, order, tenant, model };
   }
 
-  /** Returns the tenants whose series render needs. */
-  listVisibleTenants() {
-    const { page, selected } = this.#computePage();
-    return [...page, ...(selected ? [selected] : [])].map((contract) => contract.tenant);
-  }
-
-  render() {
-    const { page, selected, first, lastPageIndex, matchCount } = this.#computePage();
-    getElement("page").textContent = page.length
-      ? `${first + 1}–${first + page.length} of ${formatNumber(matchCount)}`
-      : "No match";
-    getInput("previous").disabled = this.#pageIndex === 0;
-    getInput("next").disabled = this.#pageIndex === lastPageIndex;
+  /** @param {Status} status answers the current query. */
+  render(status) {
+    const { contracts, page } = status;
+    const selected = getSelectedRow(status);
+    const first = page.index * page.size;
+    this.#pageIndex = page.index;
+    updateElement(
+      "page",
+      contracts.length ? `${first + 1}–${first + contracts.length} of ${formatNumber(page.match_count)}` : "No match",
+    );
+    getInput("previous").disabled = page.index === 0;
+    getInput("next").disabled = first + contracts.length >= page.match_count;
 
     const focusedKey = document.querySelector("#contract-table button:focus")?.getAttribute("value");
     const table = createTable(
-      HEADINGS,
-      page.map((contract) => listCells(contract, this.#history)),
+      HEADINGS.map(([name = "", span = ""]) => createHtml("div", {}, name, createHtml("small", {}, span))),
+      contracts.map((contract) => listCells(contract, this.#history)),
     );
-    getElement("contract-table").replaceChildren(table);
-    for (const [index, button] of table.querySelectorAll("button").entries()) {
-      button.closest("tr")?.classList.toggle("selected", page[index] === selected);
+    for (const button of table.querySelectorAll("button")) {
+      button.closest("tr")?.classList.toggle("selected", selected && button.value === getContractKey(selected));
+    }
+    updateElement("contract-table", table);
+    for (const button of getElement("contract-table").querySelectorAll("button")) {
       if (button.value === focusedKey) button.focus({ preventScroll: true });
     }
     renderDetails(selected, this.#history);
   }
+}
+
+/** @param {Status} status */
+export function getSelectedRow(status) {
+  return status.page.selected ?? status.contracts[0];
 }

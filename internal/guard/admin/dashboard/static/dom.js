@@ -31,12 +31,42 @@ export function createSvg(tag, attributes, ...children) {
   return fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 }
 
+/** @param {Element} parent @param {Node[]} children */
+function updateChildren(parent, children) {
+  while (parent.childNodes.length > children.length) parent.lastChild?.remove();
+  for (const [index, child] of children.entries()) {
+    const current = parent.childNodes[index];
+    if (!current) {
+      parent.append(child);
+    } else if (current instanceof Element && child instanceof Element && current.tagName === child.tagName) {
+      for (const name of current.getAttributeNames()) if (!child.hasAttribute(name)) current.removeAttribute(name);
+      for (const { name, value } of child.attributes) {
+        if (current.getAttribute(name) !== value) current.setAttribute(name, value);
+      }
+      updateChildren(current, [...child.childNodes]);
+    } else if (!current.isEqualNode(child)) {
+      current.replaceWith(child);
+    }
+  }
+}
+
+/**
+ * Sets an element's content, and keeps each node that is unchanged, and so the focus and the text selection.
+ * @param {string | Element} target is an element or its id. @param {Child[]} children
+ */
+export function updateElement(target, ...children) {
+  updateChildren(
+    typeof target === "string" ? getElement(target) : target,
+    children.map((child) => (typeof child === "string" ? new Text(child) : child)),
+  );
+}
+
 /** @param {string} text @param {string} color */
 export function createBadge(text, color, title = "") {
   return createHtml("span", { class: `badge ${color}`, title }, text);
 }
 
-/** @param {string[]} headings @param {Child[][]} rows */
+/** @param {Child[]} headings @param {Child[][]} rows */
 export function createTable(headings, rows) {
   const createRow = (/** @type {string} */ tag, /** @type {Child[]} */ cells) =>
     createHtml("tr", {}, ...cells.map((cell) => createHtml(tag, {}, cell)));

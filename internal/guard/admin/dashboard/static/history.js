@@ -46,7 +46,7 @@ export function sumValues(values) {
  * Interpolates linearly within the bucket that holds the quantile.
  * @param {number[]} counts @param {number[]} bounds @param {number} quantile
  */
-function computeQuantile(counts, bounds, quantile) {
+export function computeQuantile(counts, bounds, quantile) {
   let rank = quantile * sumValues(counts);
   for (const [index, count] of counts.entries()) {
     if (count > 0 && rank <= count) {
@@ -83,6 +83,8 @@ export class History {
   capacity = [];
   /** The 99th percentile of the last minute's latencies, in ms. */
   minuteP99 = Number.NaN;
+  /** @type {number[]} */
+  latencyBounds = [];
   /** @type {ShardActivity[]} */
   #shards = [];
   /** @type {string[]} The tenants whose windows #shards has. */
@@ -104,12 +106,18 @@ export class History {
     this.traffic.push({ time, values: rates });
     for (const shard of activity?.shards ?? []) this.#previousShards.set(shard.id, shard);
     for (const samples of [this.capacity, this.traffic]) samples.splice(0, samples.length - HISTORY_SECONDS);
-    this.#shards = activity?.shards ?? [];
-    this.#tenants = tenants;
-    this.lastWindow = activity?.last_window ?? (this.lastWindow || Math.floor(time));
+    this.setContractWindows(status, activity, tenants);
+    this.latencyBounds = activity?.latency_bounds_ms ?? this.latencyBounds;
     const bounds = this.#shards.length === status.shards.length ? (activity?.latency_bounds_ms ?? []) : [];
     const counts = bounds.map((_, index) => sumValues(this.#shards.map((shard) => shard.minute_latency[index] ?? 0)));
     this.minuteP99 = computeQuantile(counts, bounds, 0.99);
+  }
+
+  /** @param {Status} status @param {Activity | undefined} activity @param {string[]} tenants */
+  setContractWindows(status, activity, tenants) {
+    this.#shards = activity?.shards ?? [];
+    this.#tenants = tenants;
+    this.lastWindow = activity?.last_window ?? (this.lastWindow || Math.floor(Date.parse(status.time) / 1000));
   }
 
   /**
