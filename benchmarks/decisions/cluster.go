@@ -252,7 +252,7 @@ func (c *cluster) prepareTenants(ctx context.Context, o *options, w *workload) e
 // getKeyIDs returns a valid key of each tenant that has one.
 func getKeyIDs(current *catalog.Catalog) map[protocol.TenantID]protocol.KeyID {
 	ids := map[protocol.TenantID]protocol.KeyID{}
-	for _, key := range current.Keys {
+	for key := range current.Keys.All() {
 		if !key.Revoked {
 			ids[key.Tenant] = key.ID
 		}

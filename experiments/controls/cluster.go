@@ -110,7 +110,7 @@ func simulate(
 		return nil, err
 	}
 	c.Cluster = virtualcluster.New(virtualcluster.Config{Seed: s.Seed, CommitDelay: commitDelay,
-		Workers: c.catalog.Workers, Simulator: config, Recorder: c.recorder.executions, HandleResult: c.handleResult})
+		Workers: c.catalog.Workers.ToSlice(), Simulator: config, Recorder: c.recorder.executions, HandleResult: c.handleResult})
 	c.design = newDesign(c)
 	c.runSchedule(schedule)
 	if err := c.recorder.close(); err != nil {

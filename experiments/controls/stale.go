@@ -22,7 +22,7 @@ type staleCount struct {
 // newStaleGateways is the control in which each gateway admits by itself while its view of the
 // count is below the floor.
 func newStaleGateways(c *cluster) design {
-	counts := make([]staleCount, len(c.catalog.Tenants))
+	counts := make([]staleCount, c.catalog.Tenants.Len())
 	return newGuard(c, func(r *request) {
 		count := &counts[r.planned.Tenant]
 		if count.window != c.Now.Window() {

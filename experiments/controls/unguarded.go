@@ -90,7 +90,7 @@ func (g *noGuard) takeFeed() (feed protocol.Feed) {
 	feed, g.feed = g.feed, (protocol.Feed{})
 	if c.Now >= g.workersDueAt {
 		g.workersDueAt = c.Now.Add(feedWorkersInterval)
-		for index, w := range c.catalog.Workers {
+		for index, w := range c.catalog.Workers.ToSlice() {
 			feed.Workers = append(feed.Workers, protocol.WorkerLoad{Worker: w.ID, Model: modelID, Slots: w.Slots,
 				CapacityRPS: w.CapacityRPS, Assigned: uint32(c.assignedCounts[index])})
 		}

@@ -20,8 +20,22 @@ const queryReserveDivisor = 32
 // view is the immutable state that connection goroutines read without the mutex.
 type view struct {
 	catalog *catalog.Catalog
-	// accounts has one element for each tenant, in the catalog's order.
-	accounts []*account
+	// accounts has one element for each tenant.
+	accounts catalog.List[tenantAccount]
+	// contractAccounts are those with bounds from the catalog's plans.
+	contractAccounts []*account
+}
+
+type tenantAccount struct {
+	tenant protocol.TenantID
+	*account
+}
+
+// GetListID implements catalog.Entity.
+func (a *tenantAccount) GetListID() uint64 { return uint64(a.tenant) }
+
+func (v *view) getAccount(tenant protocol.TenantID) *account {
+	return v.accounts.Get(uint64(tenant)).account
 }
 
 // account is one tenant's share of the gateway.
@@ -39,37 +53,46 @@ type account struct {
 }
 
 func (v *view) withCatalog(next *catalog.Catalog, memory protocol.InFloorMemory) *view {
-	accounts := v.accounts
-	if !catalog.IsSameList(v.catalog.Tenants, next.Tenants) {
-		accounts = make([]*account, len(next.Tenants))
-		for index := range accounts { // The reservation of a lost tenant's ID can shift the indexes.
-			if previous := v.catalog.FindTenantIndex(next.Tenants[index].ID); previous >= 0 {
-				accounts[index] = v.accounts[previous]
-			} else {
-				accounts[index] = new(account)
-			}
+	var added []tenantAccount
+	for _, tenant := range next.Tenants.Changes(v.catalog.Tenants) {
+		if tenant != nil && v.accounts.Get(uint64(tenant.ID)) == nil {
+			added = append(added, tenantAccount{tenant.ID, new(account)})
 		}
 	}
+	updated := &view{catalog: next, accounts: catalog.Put(v.accounts, added...), contractAccounts: v.contractAccounts}
 	if next.PlansVersion != v.catalog.PlansVersion {
-		// A request may arrive under any retained plan, so each bound is the largest among them.
-		largest := make([]allowance.Allowance, len(accounts))
-		for index := range next.Plans {
-			for tenant, planned := range allowance.Compute(&next.Plans[index], memory) {
-				bounds := &largest[next.FindTenantIndex(tenant)]
-				bounds.MaxRequestBytes = max(bounds.MaxRequestBytes, planned.MaxRequestBytes)
-				bounds.LimitBytes = max(bounds.LimitBytes, planned.LimitBytes)
-				bounds.FloorRPS = max(bounds.FloorRPS, planned.FloorRPS)
-				bounds.Connections = max(bounds.Connections, planned.Connections)
-			}
-		}
-		for index, account := range accounts {
-			account.inFloorLimit.Store(largest[index].LimitBytes)
-			account.floorRPS.Store(largest[index].FloorRPS)
-			account.contractBytes.Store(largest[index].MaxRequestBytes)
-			account.ReservedConnections.Store(largest[index].Connections)
+		updated.updateBounds(memory)
+	}
+	return updated
+}
+
+// updateBounds gives each account the largest bounds of the retained plans, since a request may arrive under any.
+func (v *view) updateBounds(memory protocol.InFloorMemory) {
+	largest := make(map[*account]allowance.Allowance, len(v.contractAccounts))
+	for _, previous := range v.contractAccounts {
+		largest[previous] = allowance.Allowance{}
+	}
+	for index := range v.catalog.Plans {
+		for tenant, planned := range allowance.Compute(&v.catalog.Plans[index], memory) {
+			owner := v.getAccount(tenant)
+			bounds := largest[owner]
+			bounds.MaxRequestBytes = max(bounds.MaxRequestBytes, planned.MaxRequestBytes)
+			bounds.LimitBytes = max(bounds.LimitBytes, planned.LimitBytes)
+			bounds.FloorRPS = max(bounds.FloorRPS, planned.FloorRPS)
+			bounds.Connections = max(bounds.Connections, planned.Connections)
+			largest[owner] = bounds
 		}
 	}
-	return &view{catalog: next, accounts: accounts}
+	v.contractAccounts = nil
+	for owner, bounds := range largest {
+		owner.inFloorLimit.Store(bounds.LimitBytes)
+		owner.floorRPS.Store(bounds.FloorRPS)
+		owner.contractBytes.Store(bounds.MaxRequestBytes)
+		owner.ReservedConnections.Store(bounds.Connections)
+		if bounds != (allowance.Allowance{}) {
+			v.contractAccounts = append(v.contractAccounts, owner)
+		}
+	}
 }
 
 // countLargeBody counts a large body that may be in-floor, and reports whether the window's count is within the floors.

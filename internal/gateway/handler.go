@@ -147,7 +147,7 @@ func (x *exchange) serveMethod(isAllowed bool, allow string, serve func(*exchang
 	}
 	x.Attempt.Tenant = key.Tenant
 	x.Attempt.Key = key.ID
-	x.account = x.view.accounts[x.view.catalog.FindTenantIndex(key.Tenant)]
+	x.account = x.view.getAccount(key.Tenant)
 	x.conn.SetAccount(&x.account.Account)
 	return serve(x)
 }

@@ -44,14 +44,14 @@ func (s imageSet) checkDivergedShards(ctx context.Context) error {
 // checkCatalogConflict fails if current has another name for a model ID of source, or another name or shard for a
 // tenant that shard has owned in source. The restored cluster reserves the IDs that current lacks.
 func checkCatalogConflict(source, current *catalog.Catalog, shard protocol.ShardID) error {
-	for _, tenant := range source.Tenants {
+	for tenant := range source.Tenants.All() {
 		switch other := current.GetTenant(tenant.ID); {
-		case other == nil || other.IsPlaceholder() || !source.HasOwner(&tenant, shard, catalog.OwnerExpired):
+		case other == nil || other.IsPlaceholder() || !source.HasOwner(tenant, shard, catalog.OwnerExpired):
 		case other.Name != tenant.Name:
 			return fmt.Errorf("tenant ID %d is both %q and %q", tenant.ID, tenant.Name, other.Name)
 		case other.Shard != tenant.Shard || !current.HasOwner(other, shard, catalog.OwnerExpired):
 			return fmt.Errorf("tenant %q is on different shards", tenant.Name)
-		case !slices.EqualFunc(source.ListOwners(&tenant), current.ListOwners(other), isSameOwner):
+		case !slices.EqualFunc(source.ListOwners(tenant), current.ListOwners(other), isSameOwner):
 			return fmt.Errorf("tenant %q has different moves", tenant.Name)
 		}
 	}

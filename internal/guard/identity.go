@@ -220,7 +220,7 @@ func joinCluster(ctx context.Context, config *Config, addresses []string) (*iden
 	for {
 		current := fetchCatalog(ctx, endpoint, addresses)
 		if member := current.FindMember(config.Name); member != nil {
-			joined := &identity{Genesis: hashGenesis(current.Keys[0]), Self: member.ID, CatalogVersion: current.Version,
+			joined := &identity{Genesis: hashGenesis(*current.Keys.GetFirst()), Self: member.ID, CatalogVersion: current.Version,
 				Members: current.Members}
 			if genesis != 0 && genesis != joined.Genesis {
 				return nil, fmt.Errorf("--data-dir %s has the log of another cluster than %v: "+

@@ -38,7 +38,7 @@ func TestSubscriptionResumesWithoutSnapshot(t *testing.T) {
 	}
 	h.Guards.HandleCatalog(h.time, source, &catalog.Change{Version: version + 1}, false)
 	assert.Equal(t, version+1, h.catalog.Version)
-	assert.Len(t, h.catalog.Workers, 2)
+	assert.Equal(t, 2, h.catalog.Workers.Len())
 }
 
 func TestSilentRouteIsTestedWithFewGuards(t *testing.T) {

@@ -155,9 +155,9 @@ func (w *WorkerClient) predial() {
 }
 
 // listAddresses returns the addresses of the live workers, or nil if there are more than maxCount.
-func listAddresses(workers []catalog.Worker, maxCount int) (addresses []string) {
-	for index := range workers {
-		if worker := &workers[index]; worker.CountsAsCapacity() && !slices.Contains(addresses, worker.Address) {
+func listAddresses(workers catalog.List[catalog.Worker], maxCount int) (addresses []string) {
+	for worker := range workers.All() {
+		if worker.CountsAsCapacity() && !slices.Contains(addresses, worker.Address) {
 			addresses = append(addresses, worker.Address)
 			if len(addresses) > maxCount {
 				return nil

@@ -181,7 +181,7 @@ func listWarnings(body ApplyRequest, after *catalog.Catalog) []string {
 
 func listTenantNames(current *catalog.Catalog) []string {
 	names := []string{}
-	for _, tenant := range current.Tenants {
+	for tenant := range current.Tenants.All() {
 		if !tenant.Deleted {
 			names = append(names, tenant.Name)
 		}
@@ -233,13 +233,11 @@ func listChanges(before, after *catalog.Catalog) []Change {
 		contracts,
 		func(a, b catalog.Contract) bool { return catalog.CompareContracts(a, b) == 0 },
 	)
-	for _, tenant := range after.Tenants {
-		changes = appendChange(
-			changes,
-			Change{Kind: "tenant", Tenant: tenant.Name},
-			listTenantFields(before.GetTenant(tenant.ID)),
-			listTenantFields(&tenant),
-		)
+	for tenant := range after.Tenants.All() {
+		if previous := before.GetTenant(tenant.ID); previous != tenant {
+			changes = appendChange(changes, Change{Kind: "tenant", Tenant: tenant.Name},
+				listTenantFields(previous), listTenantFields(tenant))
+		}
 		for ; len(contracts) > 0 && contracts[0].Tenant == tenant.ID; contracts = contracts[1:] {
 			model := contracts[0].Model
 			changes = appendChange(

@@ -66,7 +66,7 @@ func listMemoryShortages(state *catalog.Catalog, gateways []guard.GatewayContact
 			}
 		}
 	}
-	for _, tenant := range state.Tenants {
+	for tenant := range state.Tenants.All() {
 		if shortage, found := byTenant[tenant.ID]; found {
 			shortages = append(shortages, shortage)
 		}

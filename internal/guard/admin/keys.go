@@ -49,9 +49,9 @@ func convertKey(current *catalog.Catalog, key catalog.Key) Key {
 
 func (h keyHandlers) listKeys(context.Context, *request) (any, error) {
 	current, keys := h.node.GetCatalog(), []Key{}
-	for _, key := range current.Keys {
-		if h.hasKind(&key) {
-			keys = append(keys, convertKey(current, key))
+	for key := range current.Keys.All() {
+		if h.hasKind(key) {
+			keys = append(keys, convertKey(current, *key))
 		}
 	}
 	return keys, nil

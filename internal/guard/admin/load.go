@@ -58,13 +58,13 @@ func listPlacements(current *catalog.Catalog, shardReports []replicaReport) []Te
 		floorSums[contract.Tenant] += current.GetModel(contract.Model).EstimateRPS(contract.GetFloor())
 	}
 	placements := []TenantPlacement{}
-	for _, tenant := range current.Tenants {
+	for tenant := range current.Tenants.All() {
 		if tenant.Deleted {
 			continue
 		}
 		placement := TenantPlacement{Tenant: tenant.Name, Shard: int(tenant.Shard), FloorRPS: floorSums[tenant.ID]}
 		var rate float64
-		for _, shard := range catalog.ListShards(current.ListOwners(&tenant)) {
+		for _, shard := range catalog.ListShards(current.ListOwners(tenant)) {
 			rate += shardReports[shard].DecisionRates[tenant.ID]
 		}
 		if shardReports[tenant.Shard].HasCounts {

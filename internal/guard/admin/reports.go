@@ -138,7 +138,7 @@ func (s *server) addShardCounts(
 		return
 	}
 	report.DecisionRates = counts.DecisionRates
-	for _, worker := range s.node.GetCatalog().Workers {
+	for worker := range s.node.GetCatalog().Workers.All() {
 		if worker.Drained {
 			report.DrainedWorkers = append(report.DrainedWorkers, worker.ID)
 		}

@@ -265,7 +265,7 @@ func listWorkers(current *catalog.Catalog, controlReports, shardReports []replic
 		}
 	}
 	workers := []WorkerStatus{}
-	for _, worker := range current.Workers {
+	for worker := range current.Workers.All() {
 		if worker.IsRetired(current.Elapsed) {
 			continue
 		}
@@ -276,7 +276,7 @@ func listWorkers(current *catalog.Catalog, controlReports, shardReports []replic
 			_, isDrainKnown := slices.BinarySearch(report.DrainedWorkers, worker.ID)
 			return !report.HasCounts || worker.Drained && !isDrainKnown
 		})
-		status.State, status.Reason = describeWorker(&worker, problems[worker.ID].Backend, avoidance[worker.ID])
+		status.State, status.Reason = describeWorker(worker, problems[worker.ID].Backend, avoidance[worker.ID])
 		if status.Reason == "" && problems[worker.ID].AwaitsStop {
 			status.Reason = "waits to stop until the floors no longer need it"
 		}

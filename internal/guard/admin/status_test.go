@@ -26,7 +26,7 @@ func newTestCatalog(replicas ...protocol.MemberID) *catalog.Catalog {
 			{ID: 3, Name: "c", ControlVoter: true},
 		},
 		Shards:  []catalog.Shard{{Replicas: replicas}},
-		Workers: []catalog.Worker{{ID: 1, Drained: true}},
+		Workers: catalog.NewList(catalog.Worker{ID: 1, Drained: true}),
 	}
 }
 

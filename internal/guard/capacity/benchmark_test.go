@@ -61,8 +61,8 @@ func BenchmarkTakeover(b *testing.B) {
 	for _, ticketCount := range []int{1000, 40_000, 1_000_000} {
 		random, now, size := rand.New(rand.NewPCG(1, 1)), startTime, newPeakShape(64, 12)
 		current, committed := size.newCatalog(), ledger.New()
-		for index := range current.Workers {
-			current.Workers[index].Slots += uint32(3 * ticketCount / len(current.Workers))
+		for worker := range current.Workers.All() {
+			worker.Slots += uint32(3 * ticketCount / current.Workers.Len())
 		}
 		config := shard.Config{GenerationSize: shard.DefaultGenerationSize}
 		previous := shard.NewLeader(config, committed)

@@ -91,7 +91,7 @@ func TestSlotsOfSilentShardMoveButNotAfterElection(t *testing.T) {
 func TestTenantsArePlacedByFloorAndLoad(t *testing.T) {
 	c := newCluster(t, 2, 10)
 	listShards := func(first int) (shards []protocol.ShardID) {
-		for _, tenant := range c.catalog.Tenants[first:] {
+		for _, tenant := range c.catalog.Tenants.ToSlice()[first:] {
 			shards = append(shards, tenant.Shard)
 		}
 		return shards

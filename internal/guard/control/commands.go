@@ -80,17 +80,28 @@ func RevokeKey(id protocol.KeyID) Command {
 		if key == nil {
 			return fmt.Errorf("key %d does not exist", id)
 		}
-		if !slices.ContainsFunc(current.Keys, func(other catalog.Key) bool {
-			return other.ID != id && other.Tenant == 0 && !other.ReadOnly && !other.Revoked
-		}) && key.Tenant == 0 {
+		if key.Tenant == 0 && !hasOtherWriteToken(current, id) {
 			return errors.New("this is the last admin token that can write; create another first")
 		}
-		if revoked := *key; !revoked.Revoked {
-			revoked.Revoked = true
-			change.Keys = append(change.Keys, revoked)
+		if !key.Revoked {
+			change.Keys = append(change.Keys, revokeKey(*key))
 		}
 		return nil
 	}
+}
+
+func hasOtherWriteToken(current *catalog.Catalog, id protocol.KeyID) bool {
+	for other := range current.Keys.All() {
+		if other.ID != id && other.Tenant == 0 && !other.ReadOnly && !other.Revoked {
+			return true
+		}
+	}
+	return false
+}
+
+func revokeKey(key catalog.Key) catalog.Key {
+	key.Revoked = true
+	return key
 }
 
 // SetSettings replaces the cluster-wide timeouts.

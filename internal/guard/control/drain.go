@@ -33,7 +33,7 @@ func (s WorkerSelector) SelectWorkers(current *catalog.Catalog) (selected []cata
 	if len(s.Names) == 0 && s.Zone == "" && s.Model == "" || len(patterns) > maxNamePatterns {
 		return nil, fmt.Errorf("expected workers' names, 1 to %d patterns, a zone or a model", maxNamePatterns)
 	}
-	for _, worker := range current.Workers {
+	for worker := range current.Workers.All() {
 		if worker.IsRetired(current.Elapsed) || s.Zone != "" && worker.Zone != s.Zone ||
 			s.Model != "" && worker.Model != s.Model {
 			continue
@@ -50,7 +50,7 @@ func (s WorkerSelector) SelectWorkers(current *catalog.Catalog) (selected []cata
 			}
 		}
 		if isSelected || len(s.Names) == 0 {
-			selected = append(selected, worker)
+			selected = append(selected, *worker)
 		}
 	}
 	var filter string

@@ -87,8 +87,7 @@ func (f *fleet) computeSize(floors catalog.Rates, traffic protocol.Traffic, surv
 // traffic, and over its floors after the loss of a zone if that must be survived.
 func ComputeDesiredWorkers(current *catalog.Catalog) map[protocol.ModelID]uint64 {
 	live, known := make([]fleet, len(current.Models)), make([]fleet, len(current.Models))
-	for index := range current.Workers {
-		worker := &current.Workers[index]
+	for worker := range current.Workers.All() {
 		if model := current.FindModelIndex(worker.ModelID); model >= 0 && worker.CountsAsCapacity() {
 			live[model].addWorker(worker)
 		} else if model >= 0 {

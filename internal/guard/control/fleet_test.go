@@ -50,7 +50,7 @@ func TestStopIsGrantedOnlyWhileTheFloorsSurviveIt(t *testing.T) {
 			c.run(200 * time.Millisecond)
 			require.NoError(t, control.CheckFloorSurvival(new(catalog.Catalog), c.catalog))
 		}
-		for _, worker := range c.catalog.Workers {
+		for _, worker := range c.catalog.Workers.ToSlice() {
 			if worker.Health == protocol.WorkerStopping {
 				count++
 			}

@@ -62,9 +62,7 @@ func NewLeader(current *catalog.Catalog) *Leader {
 
 // SetCatalog takes the catalog that the last Step's change produced, once committed.
 func (l *Leader) SetCatalog(current *catalog.Catalog) {
-	if !catalog.IsSameList(l.catalog.Workers, current.Workers) {
-		l.workers.rebuildIndex(current)
-	}
+	l.workers.updateIndex(l.catalog, current)
 	if current.Restore.Epoch != l.catalog.Restore.Epoch {
 		l.epochSince = current.Elapsed
 	}

@@ -22,12 +22,13 @@ type WorkerFilter func(*catalog.Worker) bool
 // Project computes the reservations of plan without the excluded workers, by the function that computes the real ones.
 func Project(current *catalog.Catalog, plan *catalog.Plan, isExcluded WorkerFilter) Projection {
 	projected := *current
-	projected.Workers = make([]catalog.Worker, 0, len(current.Workers))
-	for index := range current.Workers {
-		if worker := &current.Workers[index]; worker.CountsAsCapacity() && !isExcluded(worker) {
-			projected.Workers = append(projected.Workers, *worker)
+	var excluded []protocol.WorkerID
+	for worker := range current.Workers.All() {
+		if worker.CountsAsCapacity() && isExcluded(worker) {
+			excluded = append(excluded, worker.ID)
 		}
 	}
+	projected.Workers = current.Apply(&catalog.Change{RemovedWorkers: excluded}).Workers
 	// Without earlier reservations, no increase waits for a shard's acknowledgement.
 	unreserved := *plan
 	unreserved.From, unreserved.Contracts = current.Time.Window(), slices.Clone(plan.Contracts)

@@ -87,7 +87,7 @@ func ResumeShard(resumption *catalog.ShardResumption) Command {
 // findFirstKeyTime returns the creation time of the first API key of any tenant that shard has owned, or 0 if there
 // is none. The shard cannot have billed anything earlier.
 func findFirstKeyTime(current *catalog.Catalog, shard protocol.ShardID) protocol.Time {
-	for _, key := range current.Keys {
+	for key := range current.Keys.All() {
 		if key.Tenant != 0 && current.HasOwner(current.GetTenant(key.Tenant), shard, catalog.OwnerExpired) {
 			return key.Created
 		}
@@ -120,10 +120,9 @@ func ApplyRestoreReport(report *catalog.RestoreReport) Command {
 		for _, hash := range report.RevokedKeys {
 			isRevoked[hash] = true
 		}
-		for _, key := range current.Keys {
+		for key := range current.Keys.All() {
 			if key.ID <= restore.Suspension.LastKeyID && !key.Revoked && isRevoked[key.Hash] {
-				key.Revoked = true
-				change.Keys = append(change.Keys, key)
+				change.Keys = append(change.Keys, revokeKey(*key))
 			}
 		}
 		return nil

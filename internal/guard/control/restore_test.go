@@ -33,22 +33,22 @@ func TestGatewayRevokesOnlyKeysOfALostPeriod(t *testing.T) {
 		return execute(current, control.ApplyRestoreReport(&catalog.RestoreReport{CatalogTime: catalogTime,
 			RevokedKeys: []catalog.SecretHash{token.Hash, key.Hash}}))
 	}
-	require.Equal(t, backup.Keys, report(backup, 150).Keys, "without a restore")
+	require.Equal(t, backup.Keys.ToSlice(), report(backup, 150).Keys.ToSlice(), "without a restore")
 
 	resumed := execute(backup, control.StartEpoch(protocol.ControlGroup, movedEpoch))
 	for _, catalogTime := range []protocol.Time{backupTime, resumeTime} {
 		require.Equal(t, catalog.NoLossKnown, report(resumed, catalogTime).Restore.Loss)
-		require.Equal(t, backup.Keys, report(resumed, catalogTime).Keys)
+		require.Equal(t, backup.Keys.ToSlice(), report(resumed, catalogTime).Keys.ToSlice())
 	}
 	reported := report(resumed, 150)
 	require.Equal(t, catalog.LossUnacknowledged, reported.Restore.Loss)
-	require.Equal(t, []bool{true, true}, []bool{reported.Keys[0].Revoked, reported.Keys[1].Revoked})
+	require.Equal(t, []bool{true, true}, []bool{reported.GetKey(1).Revoked, reported.GetKey(2).Revoked})
 
 	acknowledged := execute(
 		execute(backup, control.StartEpoch(protocol.ControlGroup, movedEpoch+1)),
 		control.AcknowledgeRestore,
 	)
-	require.Equal(t, backup.Keys, report(acknowledged, 150).Keys)
+	require.Equal(t, backup.Keys.ToSlice(), report(acknowledged, 150).Keys.ToSlice())
 	shardRestore := execute(acknowledged, control.StartEpoch(protocol.ShardID(0).Group(), movedEpoch+3)).Restore
 	require.Equal(
 		t,
@@ -181,8 +181,8 @@ func TestRestoreNeverReusesAKeyID(t *testing.T) {
 			require.NoError(t, command(current, change))
 			current = current.Apply(change)
 		}
-		require.Len(t, current.Keys, 4)
-		for _, key := range current.Keys[1:] {
+		require.Len(t, current.Keys.ToSlice(), 4)
+		for _, key := range current.Keys.ToSlice()[1:] {
 			require.Greater(t, key.ID, lastID)
 			require.Equal(t, &key, current.GetKey(key.ID))
 			require.False(t, current.Restore.Suspension.Covers(&key))

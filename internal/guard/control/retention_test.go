@@ -36,7 +36,7 @@ func TestStoppedWorkerIsListedUntilItsResultsExpire(t *testing.T) {
 	c.advanceLeaseClock(time.Hour)
 	require.NotNil(t, c.catalog.FindWorkerOrSuccessor(id))
 	c.advanceLeaseClock(time.Minute)
-	require.Empty(t, c.catalog.Workers)
+	require.Empty(t, c.catalog.Workers.ToSlice())
 }
 
 func TestResultsAreFoundAfterManyRegistrations(t *testing.T) {
@@ -83,7 +83,7 @@ func TestStoppedWorkerIsRemovedWithItsRequestIDs(t *testing.T) {
 	c.advanceLeaseClock(30 * time.Minute)
 	require.NotNil(t, c.catalog.FindWorkerOrSuccessor(id))
 	c.advanceLeaseClock(time.Minute)
-	require.Empty(t, c.catalog.Workers)
+	require.Empty(t, c.catalog.Workers.ToSlice())
 }
 
 func TestRetiredWorkerCountIsBounded(t *testing.T) {
@@ -101,7 +101,7 @@ func TestRetiredWorkerCountIsBounded(t *testing.T) {
 	}
 	c.leader.HandleHeartbeats(&heartbeats)
 	c.advanceLeaseClock(11 * time.Minute)
-	require.Len(t, c.catalog.Workers, 4096)
+	require.Len(t, c.catalog.Workers.ToSlice(), 4096)
 	require.Nil(t, c.catalog.GetWorker(oldest))
 }
 

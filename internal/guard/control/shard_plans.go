@@ -54,10 +54,10 @@ func NewShardPlans(current *catalog.Catalog, shard protocol.ShardID, log ShardLo
 	version, ownerships := log.GetLoggedPlans()
 	plans := &ShardPlans{Version: version, shard: shard, epoch: current.Restore.Epoch}
 	isServed := log.FindServedTenants()
-	for _, tenant := range current.Tenants {
+	for tenant := range current.Tenants.All() {
 		ownership := ownerships.Find(tenant.ID)
 		if ownership == nil {
-			if !isServed[tenant.ID] && !current.HasOwner(&tenant, shard, catalog.OwnerExpired) {
+			if !isServed[tenant.ID] && !current.HasOwner(tenant, shard, catalog.OwnerExpired) {
 				continue
 			}
 			// The shard may have served the tenant under an earlier restore that lacked the moves of current,

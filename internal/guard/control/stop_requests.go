@@ -39,8 +39,10 @@ func (l *Leader) grantStops(change *catalog.Change) {
 	}
 	var group stopGroup
 	var requests []catalog.Worker
-	for index := 0; index < len(l.catalog.Workers) && len(requests) < maxStopsPerChange; index++ {
-		worker := &l.catalog.Workers[index]
+	for worker := range l.catalog.Workers.All() {
+		if len(requests) == maxStopsPerChange {
+			break
+		}
 		own := stopGroup{worker.ModelID, worker.Zone}
 		if worker.CountsAsCapacity() && l.workers.renewals[worker.ID].problems.AwaitsStop &&
 			(len(requests) == 0 || own == group) && !slices.Contains(l.stops.finished, own) {

@@ -123,16 +123,16 @@ func putTenants(
 	if !prune {
 		return ids, nil
 	}
-	for _, tenant := range current.Tenants {
+	for tenant := range current.Tenants.All() {
 		if !tenant.Deleted && !listed[tenant.Name] {
-			tenant.Deleted = true
-			change.Tenants = append(change.Tenants, tenant)
+			deleted := *tenant
+			deleted.Deleted = true
+			change.Tenants = append(change.Tenants, deleted)
 		}
 	}
-	for _, key := range current.Keys {
+	for key := range current.Keys.All() {
 		if key.Tenant != 0 && !key.Revoked && !listed[current.GetTenant(key.Tenant).Name] {
-			key.Revoked = true
-			change.Keys = append(change.Keys, key)
+			change.Keys = append(change.Keys, revokeKey(*key))
 		}
 	}
 	return ids, nil
@@ -169,7 +169,7 @@ func placeTenants(current *catalog.Catalog, specs []TenantSpec) []protocol.Shard
 	for _, index := range order {
 		floorTotal += floors[index]
 	}
-	tenantCount := uint64(len(current.Tenants) + len(order))
+	tenantCount := uint64(current.Tenants.Len() + len(order))
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(floors[b], floors[a]) })
 	shards := make([]protocol.ShardID, len(specs))
 	isAvailable := func(shard int) bool {
@@ -197,7 +197,7 @@ func placeTenants(current *catalog.Catalog, specs []TenantSpec) []protocol.Shard
 func estimateLoads(current *catalog.Catalog) []uint64 {
 	loads, weights := make([]uint64, len(current.Shards)), make([]uint64, len(current.Shards))
 	var tenantCount, weightSum uint64
-	for _, tenant := range current.Tenants {
+	for tenant := range current.Tenants.All() {
 		if !tenant.Deleted {
 			loads[tenant.Shard]++
 			tenantCount++

@@ -81,17 +81,28 @@ type pendingRegistration struct {
 }
 
 func newWorkerTracker() workerTracker {
-	return workerTracker{renewals: map[protocol.WorkerID]renewal{}, isPending: map[protocol.Incarnation]bool{}}
+	return workerTracker{
+		byIncarnation: map[protocol.Incarnation]*catalog.Worker{}, byName: map[string]*catalog.Worker{},
+		renewals: map[protocol.WorkerID]renewal{}, isPending: map[protocol.Incarnation]bool{},
+	}
 }
 
-func (t *workerTracker) rebuildIndex(current *catalog.Catalog) {
-	t.byIncarnation = make(map[protocol.Incarnation]*catalog.Worker, len(current.Workers))
-	t.byName = make(map[string]*catalog.Worker, len(current.Workers))
-	for index := range current.Workers {
-		worker := &current.Workers[index]
-		t.byName[worker.Name] = worker
-		if worker.Liveness != catalog.Lost {
-			t.byIncarnation[worker.Incarnation] = worker
+func (t *workerTracker) updateIndex(previous, current *catalog.Catalog) {
+	for before, after := range current.Workers.Changes(previous.Workers) {
+		if before != nil && t.byName[before.Name] == before {
+			delete(t.byName, before.Name)
+		}
+		if before != nil && t.byIncarnation[before.Incarnation] == before {
+			delete(t.byIncarnation, before.Incarnation)
+		}
+		if after == nil {
+			continue
+		}
+		if latest := t.byName[after.Name]; latest == nil || latest.ID < after.ID {
+			t.byName[after.Name] = after
+		}
+		if after.Liveness != catalog.Lost {
+			t.byIncarnation[after.Incarnation] = after
 		}
 	}
 }
@@ -219,7 +230,7 @@ func (u *workerUpdates) putRenewed(previous *catalog.Worker, next catalog.Worker
 
 func (l *Leader) updateWorkers(change *catalog.Change) {
 	switch gap := change.Time.Sub(change.Clocks.ShiftTime(l.catalog.Time, change.Time)); {
-	case len(l.catalog.Workers) == 0:
+	case l.catalog.Workers.Len() == 0:
 	case gap > outageGap:
 		l.workers.graceUntil = l.catalog.Elapsed + outageGrace
 	case gap > shortOutageGap && l.catalog.Elapsed == l.leadingSince:
@@ -231,8 +242,10 @@ func (l *Leader) updateWorkers(change *catalog.Change) {
 	}
 	updates := workerUpdates{change: change}
 	l.workers.hasListened = l.workers.hasListened || change.Elapsed-change.RenewedAt >= firstRenewalDelay
-	for index := 0; index < len(l.catalog.Workers) && !updates.isFull(); index++ {
-		worker := &l.catalog.Workers[index]
+	for worker := range l.catalog.Workers.All() {
+		if updates.isFull() {
+			break
+		}
 		if next := l.renewWorker(*worker, change); isChangedByRenewal(worker, &next) {
 			updates.putRenewed(worker, next)
 		}
@@ -254,8 +267,8 @@ func (l *Leader) updateWorkers(change *catalog.Change) {
 func (l *Leader) removeRetiredWorkers(change *catalog.Change) {
 	var oldest *catalog.Worker
 	keptCount := 0
-	for index := range l.catalog.Workers {
-		switch worker := &l.catalog.Workers[index]; {
+	for worker := range l.catalog.Workers.All() {
+		switch {
 		case !worker.IsRetired(change.Elapsed):
 		case l.catalog.HasExpiredRequestIDs(worker):
 			change.RemovedWorkers = append(change.RemovedWorkers, worker.ID)

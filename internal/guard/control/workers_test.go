@@ -12,7 +12,7 @@ import (
 
 func TestHeartbeatUpdatesTheCancelDelayOfARegistration(t *testing.T) {
 	c := newCluster(t, 1, 1)
-	id := c.catalog.Workers[0].ID
+	id := c.catalog.Workers.GetFirst().ID
 	c.alive[0] = false
 	for _, delay := range []time.Duration{time.Second, -time.Second, 0} {
 		sent := protocol.Heartbeats{Workers: []protocol.Heartbeat{

@@ -75,8 +75,8 @@ func CheckFloorSurvival(before, after *catalog.Catalog) error {
 }
 
 func hasUnzonedWorker(current *catalog.Catalog, model *catalog.Model) bool {
-	for index := range current.Workers {
-		if worker := &current.Workers[index]; worker.ModelID == model.ID && worker.Zone == "" && worker.CountsAsCapacity() {
+	for worker := range current.Workers.All() {
+		if worker.ModelID == model.ID && worker.Zone == "" && worker.CountsAsCapacity() {
 			return true
 		}
 	}

@@ -66,8 +66,8 @@ func TestSurvivalPermitsOnlyChangesThatEnlargeNoShortfall(t *testing.T) {
 
 func TestSurvivalCoversTokenFloorsThatStartLater(t *testing.T) {
 	c := newZonedCluster(t, "a", "b", "c")
-	for index := range c.catalog.Workers {
-		c.catalog.Workers[index].CapacityTokens = 1000
+	for worker := range c.catalog.Workers.All() {
+		worker.CapacityTokens = 1000
 	}
 	require.NoError(t, c.step(requireZoneSurvival))
 	check := func(endOffset protocol.Window) error {

@@ -42,8 +42,8 @@ func newBatchingScenario(load batchingLoad, floodFactor float64) *scenario {
 	s.addTenants(1, tenantSpec{floorRPS: uint32(capacityRPS / 2), rate: capacityRPS / 3, size: load.size, isStream: true})
 	s.addTenants(1, tenantSpec{rate: floodFactor * capacityRPS, size: load.size, isStream: true})
 	s.changeCatalog = func(built *catalog.Catalog) {
-		for index := range built.Workers {
-			built.Workers[index].CapacityRPS = uint32(load.capacityRPS)
+		for worker := range built.Workers.All() {
+			worker.CapacityRPS = uint32(load.capacityRPS)
 		}
 		for index := range built.Plans[0].Contracts {
 			contract := &built.Plans[0].Contracts[index]

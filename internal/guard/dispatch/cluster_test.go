@@ -75,7 +75,7 @@ func (s *scenario) run() *cluster {
 	c := &cluster{scenario: s, catalog: s.buildCatalog(),
 		executions: map[string]*request{}, running: map[protocol.WorkerID]int{}, unreachable: map[protocol.WorkerID]bool{}}
 	c.Cluster = virtualcluster.New(virtualcluster.Config{Seed: s.seed, CommitDelay: s.commitDelay,
-		Workers: c.catalog.Workers, Simulator: s.simulator, Recorder: c, HandleResult: c.handleResult})
+		Workers: c.catalog.Workers.ToSlice(), Simulator: s.simulator, Recorder: c, HandleResult: c.handleResult})
 	for shard := range s.shards {
 		c.schedulers = append(c.schedulers, c.newScheduler(protocol.ShardID(shard)))
 	}

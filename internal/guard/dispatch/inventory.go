@@ -27,9 +27,9 @@ type inventory struct {
 func (v *inventory) applyCatalog(now protocol.Time, next *catalog.Catalog) {
 	previous := v.catalog
 	v.catalog = next
-	tenantsChanged := !catalog.IsSameList(previous.Tenants, next.Tenants)
+	tenantsChanged := !previous.Tenants.IsSame(next.Tenants)
 	layoutChanged := len(previous.Shards) != len(next.Shards)
-	if !catalog.IsSameList(previous.Workers, next.Workers) && v.updateWorkers(now) {
+	if !previous.Workers.IsSame(next.Workers) && v.updateWorkers(now) {
 		layoutChanged = true
 	}
 	if layoutChanged {
@@ -111,16 +111,15 @@ func (v *inventory) getWorker(id protocol.WorkerID, model protocol.ModelID) *wor
 func (v *inventory) updateWorkers(now protocol.Time) (changed bool) {
 	v.workersVersion++
 	previous := v.workers
-	v.workers = make([]*worker, len(v.catalog.Workers))
-	for index := range v.catalog.Workers {
-		entry := &v.catalog.Workers[index]
+	v.workers = make([]*worker, 0, v.catalog.Workers.Len())
+	for entry := range v.catalog.Workers.All() {
 		w := v.getWorker(entry.ID, entry.ModelID)
 		if w.catalogVersion == 0 {
 			w.declaredSlots, w.capacityRPS = entry.Slots, entry.CapacityRPS
 			w.capacityTokens = entry.CapacityTokens
 			w.addressHash = xxh3.HashString(entry.Address)
 		}
-		v.workers[index], w.catalogVersion = w, v.workersVersion
+		v.workers, w.catalogVersion = append(v.workers, w), v.workersVersion
 		changed = changed || w.countsAsCapacity != entry.CountsAsCapacity()
 		changed = changed || (w.cancelDelay < 0) != (entry.CancelDelay < 0) && entry.UnaryTokenTime != 0
 		w.cancelDelay = entry.CancelDelay.Seconds()

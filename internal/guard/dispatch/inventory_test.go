@@ -15,7 +15,7 @@ func TestRestoredJobDoesNotCountOnAnotherModelsWorkerWithTheSameID(t *testing.T)
 		job := newJob(bestEffortTenant, testEpoch)
 		job.Features.Model++
 		s.Restore(testEpoch, job, id, protocol.PriorityBestEffort)
-		added := s.inventory.catalog.Workers[0]
+		added := *s.inventory.catalog.Workers.GetFirst()
 		added.ID = 2
 		s.SetCatalog(testEpoch, s.inventory.catalog.Apply(&catalog.Change{Workers: []catalog.Worker{added}}))
 		listed := s.inventory.lookUpWorker(id)

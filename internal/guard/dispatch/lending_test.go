@@ -23,7 +23,7 @@ func TestLendingFollowsTheCancelDelay(t *testing.T) {
 			"or at all, and the shortest deadline_ms allows 75ms"},
 	} {
 		var change catalog.Change
-		for _, entry := range s.inventory.catalog.Workers {
+		for _, entry := range s.inventory.catalog.Workers.ToSlice() {
 			entry.CancelDelay = step.cancelDelay
 			change.Workers = append(change.Workers, entry)
 		}

@@ -14,7 +14,7 @@ import (
 func newPrefillScheduler(workerCount int) *Scheduler {
 	s := newTestScheduler(workerCount)
 	var change catalog.Change
-	for _, entry := range s.inventory.catalog.Workers {
+	for _, entry := range s.inventory.catalog.Workers.ToSlice() {
 		entry.PrefillTokenTime = time.Millisecond
 		change.Workers = append(change.Workers, entry)
 	}

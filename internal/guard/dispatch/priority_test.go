@@ -29,7 +29,7 @@ func TestQueuedJobKeepsItsDeadline(t *testing.T) {
 		next.Settings.QueueTimeout = testDeadline / 3
 		if isMove {
 			current.Settings = next.Settings
-			next.Tenants[0].Shard = 1
+			next.Tenants.GetFirst().Shard = 1
 			next = next.Apply(&catalog.Change{Ownerships: []catalog.Ownership{{
 				Tenant: assuredTenant, Owners: []catalog.Owner{{State: catalog.OwnerSealed}, {Sequence: 1, Shard: 1}},
 			}}})

@@ -32,7 +32,7 @@ func TestLearnerCannotChooseWhereTheReserveIs(t *testing.T) {
 			s.workers, s.slots, s.tenants = len(capacities), 16, []tenantSpec{{floorRPS: floorRPS}, {}}
 			current := s.buildCatalog()
 			for index, capacity := range capacities {
-				current.Workers[index].CapacityRPS = capacity
+				current.GetWorker(protocol.WorkerID(index + 1)).CapacityRPS = capacity
 			}
 			scheduler := New(Config{})
 			scheduler.SetCatalog(testEpoch, current)

@@ -214,7 +214,7 @@ func TestSchedulerReturnsAfterTheFallbackWithOpenTickets(t *testing.T) {
 
 func TestFallbackQueuesInFloorRequestsForAFreeSlot(t *testing.T) {
 	f := newFaultyFixture(t, faultyScheduler{method: "SetCatalog", fail: func() { panic("planted") }})
-	workers := append([]catalog.Worker(nil), f.catalog.Workers...)
+	workers := f.catalog.Workers.ToSlice()
 	workers[0].Slots, workers[1].Drained = 1, true
 	f.changeCatalog(catalog.Change{Workers: workers})
 	updates := f.sendUntilAccepted(

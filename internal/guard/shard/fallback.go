@@ -55,8 +55,8 @@ func (s *fallbackScheduler) SetCatalog(_ protocol.Time, next *catalog.Catalog) {
 	for _, pool := range s.pools {
 		pool.workers = pool.workers[:0]
 	}
-	for index := range next.Workers {
-		if worker := &next.Workers[index]; worker.CountsAsCapacity() && worker.Liveness == catalog.Live {
+	for worker := range next.Workers.All() {
+		if worker.CountsAsCapacity() && worker.Liveness == catalog.Live {
 			pool := s.getPool(worker.ModelID)
 			pool.workers = append(pool.workers, worker)
 		}

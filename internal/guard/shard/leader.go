@@ -248,8 +248,8 @@ func (l *Leader) setCatalog(current *catalog.Catalog) {
 	if previous == nil {
 		l.restorer.restoreTickets()
 	}
-	if previous == nil || !catalog.IsSameList(previous.Workers, current.Workers) {
-		l.workers.setCatalog(current)
+	if previous == nil || !previous.Workers.IsSame(current.Workers) {
+		l.workers.setCatalog(previous, current)
 		l.settler.workersVersion++
 	}
 	l.scheduler.now = l.ledger.Time

@@ -178,7 +178,7 @@ func TestWatchIsAnsweredOnlyIfTheAssignmentDiffers(t *testing.T) {
 func TestQueuedTicketOfADeadGatewayResolvesInTimeAfterAPromptRetry(t *testing.T) {
 	for _, isGatewayDead := range []bool{true, false} {
 		f := newFixture(t, shard.DefaultGenerationSize)
-		workers := slices.Clone(f.catalog.Workers)
+		workers := f.catalog.Workers.ToSlice()
 		for index := range workers {
 			workers[index].Liveness = catalog.Expired
 		}
@@ -208,7 +208,7 @@ func TestRestoredAssignmentWaitsForTheSlotThatItPreempts(t *testing.T) {
 	const cancelDelay = 2 * time.Second
 	f := newFixture(t, 100)
 	ticket := f.admit(1, "a")
-	workers := slices.Clone(f.catalog.Workers)
+	workers := f.catalog.Workers.ToSlice()
 	for index := range workers {
 		workers[index].CancelDelay = cancelDelay
 	}

@@ -23,7 +23,7 @@ func (f *fixture) runWithGateway(gateway protocol.Incarnation, duration time.Dur
 // restartWorkers replaces each registration by a successor.
 func (f *fixture) restartWorkers() {
 	change := catalog.Change{LastWorkerID: f.catalog.LastWorkerID}
-	for _, previous := range f.catalog.Workers {
+	for _, previous := range f.catalog.Workers.ToSlice() {
 		next := previous
 		next.ID, next.Incarnation, next.Predecessors = previous.ID+100, previous.Incarnation+100, nil
 		next.Succeed(&previous, f.catalog.Elapsed, time.Hour)

@@ -26,7 +26,7 @@ func newCompletedFixture(t *testing.T, isKeyless bool) (*fixture, protocol.Updat
 }
 
 func (f *fixture) changeWorkers(change func(*catalog.Worker)) {
-	workers := append([]catalog.Worker(nil), f.catalog.Workers...)
+	workers := f.catalog.Workers.ToSlice()
 	for index := range workers {
 		change(&workers[index])
 	}

@@ -92,7 +92,8 @@ func (s *Standby) applyRecord(next record.Record) {
 func (s *Standby) Promote() *Leader {
 	l := s.leader
 	if l.step.catalog != nil {
-		l.workers.setCatalog(l.step.catalog) // The previous leader may have assigned to a worker that this catalog had lost.
+		// The previous leader may have assigned to a worker that this catalog had lost.
+		l.workers.setCatalog(nil, l.step.catalog)
 		// A fault stays pending for the first Step.
 		_ = l.supervisor.containFaults(func() {
 			l.scheduler.call(tickAndDiscardFeed)

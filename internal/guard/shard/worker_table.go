@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"cmp"
+
 	"github.com/floorguard/floorguard/internal/base/prefetch"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
@@ -37,18 +39,27 @@ func (t *workerTable) grow(id protocol.WorkerID) {
 	}
 }
 
-func (t *workerTable) setCatalog(current *catalog.Catalog) {
-	for id := range *t {
-		state := &(*t)[id]
-		state.model = 0
-		state.isLost = state.watermark != 0 && current.IsWorkerLost(protocol.WorkerID(id))
+// setCatalog follows the changes since previous, which is nil for a new leader.
+func (t *workerTable) setCatalog(previous, current *catalog.Catalog) {
+	var known catalog.List[catalog.Worker]
+	if previous != nil {
+		known = previous.Workers
 	}
-	for index := range current.Workers {
-		worker := &current.Workers[index]
+	for before, after := range current.Workers.Changes(known) {
+		worker := cmp.Or(after, before)
 		t.grow(worker.ID)
-		(*t)[worker.ID].incarnation = worker.Incarnation
-		if worker.Liveness != catalog.Lost {
-			(*t)[worker.ID].model = worker.ModelID
+		state := t.get(worker.ID)
+		state.incarnation, state.model, state.isLost = worker.Incarnation, 0, current.IsWorkerLost(worker.ID)
+		if after != nil && !state.isLost {
+			state.model = worker.ModelID
+		}
+	}
+	if previous != nil && previous.LastWorkerID == current.LastWorkerID {
+		return
+	}
+	for id := range *t { // Restored tickets may have workers that no catalog of this leader lists.
+		if state := &(*t)[id]; state.model == 0 {
+			state.isLost = state.watermark != 0 && current.IsWorkerLost(protocol.WorkerID(id))
 		}
 	}
 }

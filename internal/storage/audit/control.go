@@ -202,8 +202,8 @@ func (h *controlHistory) getTenantName(id protocol.TenantID) string {
 
 // findTenant is the inverse of getTenantName. It returns nil for an unknown name.
 func (h *controlHistory) findTenant(name string) *catalog.Tenant {
-	for index := range h.catalog.Tenants {
-		if tenant := &h.catalog.Tenants[index]; h.getTenantName(tenant.ID) == name {
+	for tenant := range h.catalog.Tenants.All() {
+		if h.getTenantName(tenant.ID) == name {
 			return tenant
 		}
 	}

@@ -158,7 +158,7 @@ func TestExportExplainsOneRequest(t *testing.T) {
 
 func TestExportDescribesControlChanges(t *testing.T) {
 	history := audittest.NewHistory(1, 1, 2, 150)
-	worker, reduced := history.Catalog.Workers[1], history.Catalog.Plans[0].Contracts[0]
+	worker, reduced := *history.Catalog.GetWorker(2), history.Catalog.Plans[0].Contracts[0]
 	worker.Liveness, reduced.ReservedRPS = catalog.Expired, 100
 	history.AppendChange(&catalog.Change{
 		Time:         getTime(5),

@@ -58,8 +58,8 @@ func (r *replayer) checkControl() planVersions {
 			versions[change.PlansVersion] = latest
 		}
 		capacity := rates{}
-		for index := range current.Workers {
-			if worker := &current.Workers[index]; worker.CountsAsCapacity() {
+		for worker := range current.Workers.All() {
+			if worker.CountsAsCapacity() {
 				capacity[worker.ModelID] = capacity[worker.ModelID].Add(worker.GetCapacity())
 			}
 		}

@@ -227,7 +227,7 @@ func mergeRows(rows []UsageRow) []UsageRow {
 // listBills names the bills, and adds an empty one for each selected tenant that has none.
 func (l *Log) listBills(sums bills, selected protocol.TenantID) []TenantUsage {
 	rows := map[protocol.TenantID][]UsageRow{}
-	for _, tenant := range l.control.catalog.Tenants {
+	for tenant := range l.control.catalog.Tenants.All() {
 		if selected == tenant.ID || selected == 0 && !tenant.Deleted {
 			rows[tenant.ID] = []UsageRow{}
 		}

@@ -6,6 +6,8 @@ package catalog
 
 import (
 	"cmp"
+	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -211,10 +213,10 @@ type Catalog struct {
 	Settings         Settings
 	Members          []Member
 	Shards           []Shard
-	Tenants          []Tenant
+	Tenants          List[Tenant]
 	Models           []Model
-	Keys             []Key
-	Workers          []Worker
+	Keys             List[Key]
+	Workers          List[Worker]
 	Allotments       []Allotment
 	PlansVersion     uint64
 	Plans            Plans
@@ -243,22 +245,16 @@ type Catalog struct {
 	// TenantIDsEpoch is the last epoch in which Tenants was found to have the tenant IDs of every shard.
 	TenantIDsEpoch protocol.ClusterEpoch
 
-	tenantsByName map[string]protocol.TenantID
+	tenantsByName hashIndex[string, protocol.TenantID]
 	modelsByName  map[string]protocol.ModelID
-	keysByHash    map[SecretHash]protocol.KeyID
+	keysByHash    hashIndex[SecretHash, protocol.KeyID]
 	// listedModelsByName has the highest ID of each name.
 	listedModelsByName map[string]protocol.ModelID
 }
 
 // Apply returns the catalog after change, whose lists it may retain. A list that
 // did not change keeps its backing array, which IsSameList detects.
-func (c *Catalog) Apply(change *Change) *Catalog {
-	base := *c
-	if change.AffectsWorkers() {
-		base.Workers = slices.Clone(c.Workers)
-	}
-	return base.ApplyReusingWorkers(change)
-}
+func (c *Catalog) Apply(change *Change) *Catalog { return c.applyChange(change, false) }
 
 // AffectsWorkers reports whether the change alters Catalog.Workers.
 func (h *Change) AffectsWorkers() bool {
@@ -266,8 +262,10 @@ func (h *Change) AffectsWorkers() bool {
 }
 
 // ApplyReusingWorkers is Apply for a caller that never reads the Workers of c or of an earlier catalog again.
-// It overwrites them, which saves a copy of megabytes for each missed heartbeat in a large fleet.
-func (c *Catalog) ApplyReusingWorkers(change *Change) *Catalog {
+// It overwrites their silences, which saves a copy of each missed heartbeat's chunk. List.Changes omits those.
+func (c *Catalog) ApplyReusingWorkers(change *Change) *Catalog { return c.applyChange(change, true) }
+
+func (c *Catalog) applyChange(change *Change, reusesWorkers bool) *Catalog {
 	next := *c
 	next.ClusterVersion = max(c.ClusterVersion, change.ClusterVersion)
 	next.Version = change.Version
@@ -288,11 +286,10 @@ func (c *Catalog) ApplyReusingWorkers(change *Change) *Catalog {
 	}
 	next.Members = merge(c.Members, change.Members, func(m *Member) uint64 { return m.ID })
 	next.Shards = merge(c.Shards, change.Shards, func(s *Shard) uint64 { return uint64(s.ID) })
-	next.Tenants = merge(c.Tenants, change.Tenants, func(t *Tenant) uint64 { return uint64(t.ID) })
+	next.Tenants = Put(c.Tenants, change.Tenants...)
 	next.Models = merge(c.Models, change.Models, func(m *Model) uint64 { return uint64(m.ID) })
-	next.Keys = merge(c.Keys, change.Keys, func(k *Key) uint64 { return uint64(k.ID) })
-	next.Workers = mergeInPlace(c.Workers, change.Workers, func(w *Worker) uint64 { return uint64(w.ID) })
-	applySilences(next.Workers, change.Silences)
+	next.Keys = Put(c.Keys, change.Keys...)
+	next.Workers = applyWorkers(c.Workers, change, reusesWorkers)
 	next.Allotments = merge(c.Allotments, change.Allotments, func(a *Allotment) uint64 { return uint64(a.Model) })
 	next.Suspects = merge(c.Suspects, change.Suspects, func(s *Suspects) uint64 { return uint64(s.Model) })
 	next.HeldSlots = merge(c.HeldSlots, change.HeldSlots, func(m *ModelHeldSlots) uint64 { return uint64(m.Model) })
@@ -302,12 +299,6 @@ func (c *Catalog) ApplyReusingWorkers(change *Change) *Catalog {
 	next.UnmergedShards = applyUnmergedShards(c.UnmergedShards, change.UnmergedShards)
 	next.Gateways = c.Gateways.applyChange(change)
 	next.GatewayRegistryStart = cmp.Or(change.GatewayRegistryStart, c.GatewayRegistryStart)
-	if len(change.RemovedWorkers) > 0 {
-		next.Workers = slices.DeleteFunc(next.Workers, func(worker Worker) bool {
-			_, removed := slices.BinarySearch(change.RemovedWorkers, worker.ID)
-			return removed
-		})
-	}
 	if len(change.ResultStores) > 0 {
 		next.ResultStores = change.ResultStores
 	}
@@ -324,7 +315,9 @@ func (c *Catalog) ApplyReusingWorkers(change *Change) *Catalog {
 		next.PlansVersion, next.Plans = change.PlansVersion, change.Plans
 	}
 	if len(change.Tenants) > 0 {
-		next.tenantsByName = buildIndex(next.Tenants, func(t *Tenant) (string, protocol.TenantID) { return t.Name, t.ID })
+		next.tenantsByName = c.tenantsByName.putAll(listPairs(change.Tenants, func(t *Tenant) (string, protocol.TenantID) {
+			return t.Name, t.ID
+		}))
 	}
 	if len(change.Models) > 0 {
 		next.modelsByName = buildIndex(next.Models, func(m *Model) (string, protocol.ModelID) { return m.Name, m.ID })
@@ -335,7 +328,9 @@ func (c *Catalog) ApplyReusingWorkers(change *Change) *Catalog {
 			func(m *ListedModel) (string, protocol.ModelID) { return m.Name, m.ID })
 	}
 	if len(change.Keys) > 0 {
-		next.keysByHash = buildIndex(next.Keys, func(k *Key) (SecretHash, protocol.KeyID) { return k.Hash, k.ID })
+		next.keysByHash = c.keysByHash.putAll(listPairs(change.Keys, func(k *Key) (SecretHash, protocol.KeyID) {
+			return k.Hash, k.ID
+		}))
 	}
 	return &next
 }
@@ -361,10 +356,10 @@ func (c *Catalog) Snapshot() *Change {
 		Settings:         []Settings{c.Settings},
 		Members:          c.Members,
 		Shards:           c.Shards,
-		Tenants:          c.Tenants,
+		Tenants:          c.Tenants.ToSlice(),
 		Models:           c.Models,
-		Keys:             c.Keys,
-		Workers:          c.Workers,
+		Keys:             c.Keys.ToSlice(),
+		Workers:          c.Workers.ToSlice(),
 		Allotments:       c.Allotments,
 		PlansVersion:     c.PlansVersion,
 		Plans:            c.Plans,
@@ -403,10 +398,7 @@ func merge[T any](sorted, updates []T, getID func(*T) uint64) []T {
 	if len(updates) == 0 {
 		return sorted
 	}
-	return mergeInPlace(slices.Clone(sorted), updates, getID)
-}
-
-func mergeInPlace[T any](merged, updates []T, getID func(*T) uint64) []T {
+	merged := slices.Clone(sorted)
 	for index := range updates {
 		position, found := slices.BinarySearchFunc(merged, getID(&updates[index]), func(element T, id uint64) int {
 			return cmp.Compare(getID(&element), id)
@@ -421,10 +413,15 @@ func mergeInPlace[T any](merged, updates []T, getID func(*T) uint64) []T {
 }
 
 func buildIndex[T any, K comparable, V any](list []T, getPair func(*T) (K, V)) map[K]V {
-	index := make(map[K]V, len(list))
-	for position := range list {
-		key, value := getPair(&list[position])
-		index[key] = value
+	return maps.Collect(listPairs(list, getPair))
+}
+
+func listPairs[T, K, V any](list []T, getPair func(*T) (K, V)) iter.Seq2[K, V] {
+	return func(yield func(K, V) bool) {
+		for index := range list {
+			if !yield(getPair(&list[index])) {
+				return
+			}
+		}
 	}
-	return index
 }

@@ -85,6 +85,9 @@ type Tenant struct {
 	Limits    Limits
 }
 
+// GetListID implements Entity.
+func (t *Tenant) GetListID() uint64 { return uint64(t.ID) }
+
 // Code implements codec.Codable.
 func (t *Tenant) Code(c *codec.Coder) {
 	codec.Uint(c, &t.ID)
@@ -197,6 +200,9 @@ type Key struct {
 	Revoked  bool
 }
 
+// GetListID implements Entity.
+func (k *Key) GetListID() uint64 { return uint64(k.ID) }
+
 // Code implements codec.Codable.
 func (k *Key) Code(c *codec.Coder) {
 	codec.Uint(c, &k.ID)
@@ -244,6 +250,9 @@ type Worker struct {
 func (w *Worker) CountsAsCapacity() bool {
 	return w.Liveness <= Silent && w.Health == protocol.WorkerHealthy && !w.Drained
 }
+
+// GetListID implements Entity.
+func (w *Worker) GetListID() uint64 { return uint64(w.ID) }
 
 // Code implements codec.Codable.
 func (w *Worker) Code(c *codec.Coder) {

@@ -33,21 +33,14 @@ func (c *Catalog) GetMember(id protocol.MemberID) *Member { return getByID(c.Mem
 func (c *Catalog) GetShard(id protocol.ShardID) *Shard { return getByID(c.Shards, uint64(id)+1) }
 
 // GetTenant returns the tenant, deleted or not, or nil.
-func (c *Catalog) GetTenant(id protocol.TenantID) *Tenant {
-	return getByID(c.Tenants, uint64(c.FindTenantIndex(id)+1))
-}
-
-// FindTenantIndex returns the tenant's index in Tenants, or -1.
-func (c *Catalog) FindTenantIndex(id protocol.TenantID) int {
-	return findIndex(c.Tenants, uint64(id), func(tenant *Tenant) uint64 { return uint64(tenant.ID) })
-}
+func (c *Catalog) GetTenant(id protocol.TenantID) *Tenant { return c.Tenants.Get(uint64(id)) }
 
 // GetLastTenantID returns the highest tenant ID, or 0.
 func (c *Catalog) GetLastTenantID() protocol.TenantID {
-	if len(c.Tenants) == 0 {
-		return 0
+	if last := c.Tenants.GetLast(); last != nil {
+		return last.ID
 	}
-	return c.Tenants[len(c.Tenants)-1].ID
+	return 0
 }
 
 // GetModel returns the model, or nil.
@@ -61,36 +54,22 @@ func (c *Catalog) FindModelIndex(id protocol.ModelID) int {
 }
 
 // GetKey returns the key or token, revoked or not, or nil.
-func (c *Catalog) GetKey(id protocol.KeyID) *Key {
-	return getByID(c.Keys, uint64(findIndex(c.Keys, uint64(id), func(key *Key) uint64 { return uint64(key.ID) })+1))
-}
+func (c *Catalog) GetKey(id protocol.KeyID) *Key { return c.Keys.Get(uint64(id)) }
 
 // FindKey returns the key or token with that hash, revoked or not, or nil.
-func (c *Catalog) FindKey(hash SecretHash) *Key { return c.GetKey(c.keysByHash[hash]) }
+func (c *Catalog) FindKey(hash SecretHash) *Key { return c.GetKey(c.keysByHash.get(hash)) }
 
 // GetLastKeyID returns the highest ID of a key or token, or 0.
 func (c *Catalog) GetLastKeyID() protocol.KeyID {
-	if len(c.Keys) == 0 {
-		return 0
+	if last := c.Keys.GetLast(); last != nil {
+		return last.ID
 	}
-	return c.Keys[len(c.Keys)-1].ID
+	return 0
 }
 
 // GetWorker returns the worker, or nil. An absent ID up to LastWorkerID was lost;
 // a higher one is newer than this catalog.
-func (c *Catalog) GetWorker(id protocol.WorkerID) *Worker {
-	count := len(c.Workers)
-	if count == 0 || id < c.Workers[0].ID || id > c.Workers[count-1].ID {
-		return nil
-	}
-	// IDs ascend, so the distances to the first and the last bound the index. Without gaps they determine it.
-	low, high := max(count-1-int(c.Workers[count-1].ID-id), 0), min(int(id-c.Workers[0].ID), count-1)
-	index := low + sort.Search(high-low, func(offset int) bool { return c.Workers[low+offset].ID >= id })
-	if c.Workers[index].ID != id {
-		return nil
-	}
-	return &c.Workers[index]
-}
+func (c *Catalog) GetWorker(id protocol.WorkerID) *Worker { return c.Workers.Get(uint64(id)) }
 
 // IsWorkerLost reports whether the worker's registration has ended for good.
 func (c *Catalog) IsWorkerLost(id protocol.WorkerID) bool {
@@ -101,7 +80,7 @@ func (c *Catalog) IsWorkerLost(id protocol.WorkerID) bool {
 }
 
 // FindTenant returns the newest tenant with that name, deleted or not, or nil.
-func (c *Catalog) FindTenant(name string) *Tenant { return c.GetTenant(c.tenantsByName[name]) }
+func (c *Catalog) FindTenant(name string) *Tenant { return c.GetTenant(c.tenantsByName.get(name)) }
 
 // FindModel returns the model with that name, or nil.
 func (c *Catalog) FindModel(name string) *Model { return c.GetModel(c.modelsByName[name]) }

@@ -95,11 +95,11 @@ func (c *Catalog) FindWorkerOrSuccessor(id protocol.WorkerID) *Worker {
 	if worker := c.GetWorker(id); worker != nil {
 		return worker
 	}
-	for index := len(c.Workers) - 1; index >= 0 && c.Workers[index].ID > id; index-- {
-		_, found := slices.BinarySearchFunc(c.Workers[index].Predecessors, id,
+	for worker := range c.Workers.All() {
+		_, found := slices.BinarySearchFunc(worker.Predecessors, id,
 			func(earlier Predecessor, id protocol.WorkerID) int { return cmp.Compare(earlier.ID, id) })
 		if found {
-			return &c.Workers[index]
+			return worker
 		}
 	}
 	return nil
@@ -107,8 +107,8 @@ func (c *Catalog) FindWorkerOrSuccessor(id protocol.WorkerID) *Worker {
 
 // IsSuccessorUnknown reports whether a full list of predecessors may have dropped id before its results expired.
 func (c *Catalog) IsSuccessorUnknown(id protocol.WorkerID) bool {
-	for index := range c.Workers {
-		listed := c.Workers[index].Predecessors
+	for worker := range c.Workers.All() {
+		listed := worker.Predecessors
 		if len(listed) == maxPredecessors && id < listed[0].ID &&
 			listed[0].ResultExpiry >= c.Elapsed-c.Settings.RequestIDRetention {
 			return true

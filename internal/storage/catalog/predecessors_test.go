@@ -26,13 +26,13 @@ func TestPredecessorsOfFormatVersion4AreKept(t *testing.T) {
 		Registration: protocol.Registration{Name: "w", PrefillTokenTime: time.Millisecond},
 		Predecessors: []catalog.Predecessor{{ID: 3}, {ID: 7}},
 	}}
-	require.Equal(t, expected, released.Workers)
+	require.Equal(t, expected, released.Workers.ToSlice())
 	restored, err := new(catalog.Catalog).ApplyEncoded(codec.Append(nil, released.Snapshot()))
 	require.NoError(t, err)
-	require.Equal(t, expected, restored.Workers)
+	require.Equal(t, expected, restored.Workers.ToSlice())
 
 	successor := catalog.Worker{ID: 10, Registration: protocol.Registration{ResultRetention: time.Hour}}
-	successor.Succeed(&restored.Workers[0], time.Hour, 0)
+	successor.Succeed(restored.Workers.GetFirst(), time.Hour, 0)
 	require.Len(t, successor.Predecessors, 3)
 	require.Greater(t, successor.Predecessors[0].ResultExpiry, 2*time.Hour)
 }
@@ -63,7 +63,7 @@ func registerEveryMinute(successorCount int) *catalog.Catalog {
 		successor.Succeed(&worker, state.Elapsed, state.Settings.RequestIDRetention)
 		worker = successor
 	}
-	state.Workers = []catalog.Worker{worker}
+	state.Workers = catalog.NewList(worker)
 	return state
 }
 

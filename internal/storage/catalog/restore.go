@@ -113,7 +113,7 @@ type RestoreReport struct {
 // NewRestoreReport returns the report of a gateway that has this catalog.
 func (c *Catalog) NewRestoreReport() *RestoreReport {
 	report := &RestoreReport{CatalogTime: c.Time}
-	for _, key := range c.Keys {
+	for key := range c.Keys.All() {
 		if key.Revoked {
 			report.RevokedKeys = append(report.RevokedKeys, key.Hash)
 		}

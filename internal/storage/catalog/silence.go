@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"sort"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/codec"
@@ -40,16 +39,25 @@ func AppendSilence(silences []Silence, worker *Worker) []Silence {
 	)
 }
 
-func applySilences(workers []Worker, silences []Silence) {
-	for index := 0; index < len(workers) && len(silences) > 0; {
-		switch worker, silence := &workers[index], &silences[0]; {
-		case worker.ID < silence.First:
-			index = sort.Search(len(workers), func(other int) bool { return workers[other].ID >= silence.First })
-		case worker.ID-silence.First < silence.Count:
+func applyWorkers(workers List[Worker], change *Change, overwritesSilences bool) List[Worker] {
+	editor := listEditor[Worker]{List: workers, original: workers}
+	for _, worker := range change.Workers {
+		*editor.editElement(uint64(worker.ID)) = worker
+	}
+	for _, silence := range change.Silences {
+		for id := uint64(silence.First); id-uint64(silence.First) < uint64(silence.Count); id++ {
+			worker := editor.Get(id)
+			if worker == nil {
+				break // AppendSilence joins only existing workers.
+			}
+			if !overwritesSilences {
+				worker = editor.editElement(id)
+			}
 			worker.Liveness, worker.MissedSince = silence.Liveness, silence.MissedSince
-			index++
-		default:
-			silences = silences[1:]
 		}
 	}
+	for _, id := range change.RemovedWorkers {
+		editor.removeElement(uint64(id))
+	}
+	return editor.List
 }

@@ -29,8 +29,8 @@ func TestSilencesChangeOnlyTheirWorkers(t *testing.T) {
 	assert.Len(t, change.Silences, 3)
 	after, err := before.ApplyEncoded(codec.Append(nil, change))
 	require.NoError(t, err)
-	assert.Equal(t, expected, after.Workers)
-	assert.Equal(t, workers, before.Workers)
+	assert.Equal(t, expected, after.Workers.ToSlice())
+	assert.Equal(t, workers, before.Workers.ToSlice())
 
 	encoded := codec.Append(nil, new(catalog.Change))
 	require.NoError(t, codec.Decode(encoded, change))

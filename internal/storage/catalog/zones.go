@@ -48,8 +48,8 @@ func (c *Catalog) ListZones() (zones []string) {
 			addZone(member.Zone)
 		}
 	}
-	for index := range c.Workers {
-		if worker := &c.Workers[index]; worker.CountsAsCapacity() {
+	for worker := range c.Workers.All() {
+		if worker.CountsAsCapacity() {
 			addZone(worker.Zone)
 		}
 	}

@@ -387,7 +387,7 @@ func (c *checker) sumCutOffCapacity(index int) (capacity uint64) {
 	if c.scenario.Mode != GuardOutages {
 		return 0
 	}
-	listed, durations := c.catalogs[index].Workers, map[*machine]time.Duration{}
+	listed, durations := c.catalogs[index].Workers.ToSlice(), map[*machine]time.Duration{}
 	for since := c.catalogs[index].Elapsed - leaseLimit; index > 0 && c.catalogs[index].Elapsed > since; index-- {
 		for _, w := range c.cutOffWorkers[c.catalogs[index].Elapsed] {
 			durations[w] += c.catalogs[index].Elapsed - c.catalogs[index-1].Elapsed
@@ -428,8 +428,7 @@ func (c *checker) checkCapacity() {
 				healthy,
 			)
 		}
-		for position := range committed.Workers {
-			listed := &committed.Workers[position]
+		for listed := range committed.Workers.All() {
 			if len(c.outages) == 0 || !c.scenario.Mode.keepsMajority() || !listed.CountsAsCapacity() {
 				continue
 			}

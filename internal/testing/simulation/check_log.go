@@ -215,8 +215,8 @@ func (h *history) isCovered(floorSum uint64, now protocol.Time) bool {
 // checkCatalog checks each control log position against the one before it.
 func (h *history) checkCatalog(previous, current *catalog.Catalog) {
 	var capacity uint64
-	for index := range current.Workers {
-		if listed := &current.Workers[index]; listed.CountsAsCapacity() {
+	for listed := range current.Workers.All() {
+		if listed.CountsAsCapacity() {
 			capacity += uint64(listed.CapacityRPS)
 		}
 	}

@@ -79,7 +79,7 @@ func (l *controlLeadership) startStep() {
 		return
 	}
 	if l.Bug == KeepExpiredWorkerLease {
-		for _, worker := range l.Catalog.Get().Workers {
+		for worker := range l.Catalog.Get().Workers.All() {
 			l.sequencer.HandleHeartbeats(&protocol.Heartbeats{Workers: []protocol.Heartbeat{{Incarnation: worker.Incarnation}}})
 		}
 	}

@@ -76,7 +76,7 @@ func (h *history) findDecidingOwner(tenant protocol.TenantID) catalog.Owner {
 
 func (h *history) countMoves() (count int) {
 	for index := 1; index < len(h.catalogs); index++ {
-		for _, before := range h.catalogs[index-1].Tenants {
+		for _, before := range h.catalogs[index-1].Tenants.ToSlice() {
 			if h.catalogs[index].GetTenant(before.ID).Shard != before.Shard {
 				count++
 			}

@@ -35,8 +35,8 @@ func Apply(published *catalog.Catalog, change *catalog.Change) (next *catalog.Ca
 
 func sumLiveCapacity(current *catalog.Catalog) catalog.ModelRates {
 	capacity := catalog.ModelRates{}
-	for index := range current.Workers {
-		if worker := &current.Workers[index]; worker.CountsAsCapacity() {
+	for worker := range current.Workers.All() {
+		if worker.CountsAsCapacity() {
 			capacity.Add(worker.ModelID, worker.GetCapacity())
 		}
 	}

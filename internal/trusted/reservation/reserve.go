@@ -75,8 +75,8 @@ func sumCapacity(current *catalog.Catalog) []catalog.Model {
 	for index, model := range current.Models {
 		models[index] = catalog.Model{ID: model.ID, Name: model.Name}
 	}
-	for index := range current.Workers {
-		if worker := &current.Workers[index]; worker.CountsAsCapacity() {
+	for worker := range current.Workers.All() {
+		if worker.CountsAsCapacity() {
 			model := &models[current.FindModelIndex(worker.ModelID)]
 			model.LiveWorkers++
 			model.LiveSlots += uint64(worker.Slots)

@@ -196,8 +196,8 @@ type generator struct {
 func (h *History) AppendLoad(t testing.TB, load Load) {
 	for index, shard := range h.Shards {
 		g := &generator{Load: load, t: t, shard: shard, random: rand.New(rand.NewPCG(load.Seed, uint64(index))),
-			workerCount: len(h.Catalog.Workers), handles: make([]uint64, load.Gateways), outcomes: map[int][]record.Outcome{}}
-		for _, tenant := range h.Catalog.Tenants {
+			workerCount: h.Catalog.Workers.Len(), handles: make([]uint64, load.Gateways), outcomes: map[int][]record.Outcome{}}
+		for tenant := range h.Catalog.Tenants.All() {
 			if int(tenant.Shard) == index {
 				g.tenants = append(g.tenants, tenant.ID)
 			}
