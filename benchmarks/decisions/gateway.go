@@ -210,8 +210,7 @@ func (g *gateway) countOutcome(r *request) {
 func (g *gateway) isReady() bool {
 	now := g.lock()
 	defer g.mutex.Unlock()
-	liveCount, shardCount := g.machine.CountLiveSessions()
-	return shardCount > 0 && liveCount == shardCount && g.machine.GetClusterTime(now) != 0
+	return g.machine.HasStarted() && g.machine.GetClusterTime(now) != 0
 }
 
 func (g *gateway) isIdle() bool {

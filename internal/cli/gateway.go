@@ -33,7 +33,7 @@ func newGatewayCommand() *cobra.Command {
 	routing := flags.String(
 		"routing",
 		"auto",
-		"direct (to each shard leader), relay (through one guard) or auto (as each leader asks)",
+		"auto (through the cell's guards), direct (to each shard leader) or relay (through one guard)",
 	)
 	cell := flags.Uint16("cell", 0, "`shard` whose cell the gateway joins (default: chosen by the cluster)")
 	flags.StringSliceVar(

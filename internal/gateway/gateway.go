@@ -372,19 +372,19 @@ func (g *gateway) readMonotonic() time.Duration { return time.Since(g.start) }
 
 func (g *gateway) getClusterTime() protocol.Time { return g.machine.GetClusterTime(g.readMonotonic()) }
 
-// checkReadiness requires the registration and every shard at first. Later one shard is enough, so that an
-// outage of one shard does not take the gateway from the tenants of the others.
+// checkReadiness requires the registration and every shard's leader at first, and later only lifecycle.Machine.CanServe.
 func (g *gateway) checkReadiness() error {
 	g.mutex.Lock()
-	live, total := g.machine.CountLiveSessions()
+	canServe, hasStarted := g.machine.CanServe(), g.machine.HasStarted()
 	isRegistered := g.machine.GetCatalog().Gateways.Find(g.endpoint.Incarnation) != nil
 	g.mutex.Unlock()
-	if !lifecycle.IsCatalogFresh(g.view.Load().catalog, g.getClusterTime()) {
+	switch {
+	case !lifecycle.IsCatalogFresh(g.view.Load().catalog, g.getClusterTime()):
 		return errors.New("no guard supplies a fresh catalog")
-	} else if live == 0 || (live < total && !g.wasReady.Load()) {
-		return fmt.Errorf("%d of %d shard leaders answer", live, total)
-	} else if !isRegistered && !g.wasReady.Load() {
+	case !isRegistered && !g.wasReady.Load():
 		return errors.New("the control group has not yet registered this gateway")
+	case !canServe || !hasStarted && !g.wasReady.Load():
+		return errors.New("a shard has no leader that answers")
 	}
 	g.wasReady.Store(true)
 	return nil

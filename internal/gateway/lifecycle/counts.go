@@ -24,6 +24,8 @@ const (
 type shedCounter struct {
 	// next is the first window that no Counts covers; 0 until the clock is synchronized.
 	next protocol.Window
+	// idleFrom, unless 0, is the first window of sendIdleCounts, whose messages may all have been lost.
+	idleFrom protocol.Window
 	// closable is the last window that may be counted. ended becomes that one countingDelay after the uptime endedAt.
 	ended, closable protocol.Window
 	endedAt         time.Duration
@@ -165,8 +167,13 @@ func (c *shedCounter) backdateArrival(now protocol.Time, age time.Duration) prot
 
 func (c *shedCounter) acknowledge(through protocol.Window) {
 	for len(c.unacknowledged) > 0 && c.unacknowledged[0].Through <= through {
-		c.unacknowledged = c.unacknowledged[1:]
+		c.unacknowledged, c.idleFrom = c.unacknowledged[1:], 0
 	}
+}
+
+// hasContent reports whether a later Counts will have more than its windows.
+func (c *shedCounter) hasContent() bool {
+	return len(c.open)+len(c.lateResponses) > 0 || c.uncounted != (protocol.WindowSpan{})
 }
 
 // dropOldestCounts drops all parts of the oldest unacknowledged Counts, and reports its windows as uncounted.
@@ -203,6 +210,11 @@ func (m *Machine) closeWindows(s *session) {
 	if c.next == 0 || through < c.next || c.final {
 		return
 	}
+	lateStreams := m.takeLateStreams(s)
+	if s != m.cellSession && !m.stopping && !c.hasContent() && len(c.unacknowledged)+len(lateStreams) == 0 {
+		m.sendIdleCounts(s, through)
+		return
+	}
 	var closed []protocol.Shed
 	open := c.open
 	c.open = nil
@@ -223,7 +235,7 @@ func (m *Machine) closeWindows(s *session) {
 		counts.Partial = len(closed) > 0
 		counts.Final = m.stopping && !counts.Partial
 		if part == 0 {
-			counts.LateStreams = m.takeLateStreams(s)
+			counts.LateStreams = lateStreams
 			counts.Uncounted, c.uncounted = c.uncounted, protocol.WindowSpan{}
 			counts.LateResponses, c.lateResponses = c.lateResponses, nil
 		}

@@ -43,9 +43,11 @@ func (m *Machine) measureDelay() {
 	}
 	roundTrip := m.config.DecisionTimeout
 	for _, s := range m.sessions {
-		roundTrip = min(roundTrip, s.lastRoundTrip)
+		if !s.isDormant {
+			roundTrip = min(roundTrip, s.lastRoundTrip)
+		}
 	}
-	if len(m.sessions) > 0 {
+	if m.cellSession != nil {
 		elapsed := m.now - meter.lastTick
 		meter.mean = smoothDelay(meter.mean, min(wait+roundTrip, m.config.DecisionTimeout), elapsed, delayMeanTime)
 		meter.peak = max(smoothDelay(meter.peak, meter.mean, elapsed, delayPeakTime), meter.mean)
@@ -58,12 +60,10 @@ func smoothDelay(average, sample, elapsed, timeConstant time.Duration) time.Dura
 	return average + time.Duration(float64(sample-average)*float64(elapsed)/float64(elapsed+timeConstant))
 }
 
-// GetWeight returns ShardReply.Weight of the first shard that answers, or protocol.MaxWeight.
+// GetWeight returns ShardReply.Weight of the cell's leader if it answers, or else protocol.MaxWeight.
 func (m *Machine) GetWeight() int {
-	for _, s := range m.sessions {
-		if s.weight != 0 && m.uptime-s.repliedAt < protocol.SessionTimeout {
-			return s.weight
-		}
+	if s := m.cellSession; s != nil && s.weight != 0 && s.isLive(m.uptime) {
+		return s.weight
 	}
 	return protocol.MaxWeight
 }

@@ -31,6 +31,9 @@ type environment struct {
 	// guardFrameAt is the uptime of the last reply, pong or catalog from any guard.
 	guardFrameAt time.Duration
 	sessions     []*session // by shard
+	// cellSession is the element of sessions for the gateway's cell, or nil. The first was set at the uptime cellFoundAt.
+	cellSession *session
+	cellFoundAt time.Duration
 	// uncountedAfterCatalog keeps the windows of RecordUncounted until the catalog has passed them,
 	// for the shards that it may lack.
 	uncountedAfterCatalog protocol.WindowSpan

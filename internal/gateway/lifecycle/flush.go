@@ -28,7 +28,7 @@ func (m *Machine) needsHeartbeat(s *session, lead time.Duration) bool {
 	if s.first == nil && len(s.settlements.acks) == 0 && s.synchronized && !s.isStalled() {
 		interval = idleHeartbeatInterval - lightTickInterval
 	}
-	return s.open && m.now+lead-s.lastSentAt >= interval
+	return s.open && m.now+lead-s.lastSentAt >= interval && m.needsSession(s)
 }
 
 // SetFlushInterval replaces Config.FlushInterval.
@@ -67,10 +67,6 @@ func (m *Machine) applyFanIn(s *session, fanIn protocol.FanIn) {
 		s.retryInterval = max(s.retryInterval, fanIn.RetryInterval)
 		return
 	}
-	if fanIn.NeedsRelay && !s.needsRelay {
-		s.search.returnAt = m.uptime
-	}
 	s.flushInterval = fanIn.FlushInterval
 	s.retryInterval = fanIn.RetryInterval
-	s.needsRelay = fanIn.NeedsRelay
 }

@@ -34,13 +34,15 @@ func IsCatalogFresh(state *catalog.Catalog, now protocol.Time) bool {
 }
 
 // subscribe moves the subscription to the next guard.
-func (g *GuardClient) subscribe() {
+func (g *GuardClient) subscribe() { g.subscribeTo(g.routes.findNextGuard(g.follower.source, g.uptime)) }
+
+func (g *GuardClient) subscribeTo(next *Guard) {
 	previous := g.follower.source
 	if previous != nil && previous.connected {
 		g.output.SendToGuard(previous, protocol.FrameUnsubscribe, emptyPayload{})
 	}
 	g.follower = follower{
-		source:         g.routes.findNextGuard(previous, g.uptime),
+		source:         next,
 		copy:           g.catalog,
 		workersVersion: g.workersVersion,
 		deadline:       g.uptime + snapshotTimeout,
@@ -64,6 +66,22 @@ func (g *GuardClient) subscribe() {
 func (g *GuardClient) tickFollower() {
 	if g.uptime > g.follower.deadline {
 		g.subscribe()
+	} else if source := g.follower.source; source != nil && !source.isInCell && g.cellSession != nil {
+		g.returnToCell()
+	}
+}
+
+// returnToCell moves the subscription to a settled guard of the cell, if there is one.
+func (g *GuardClient) returnToCell() {
+	var best *Guard
+	for _, guard := range g.routes.guards {
+		if guard.isInCell && g.isSettled(guard) && (guard.subscribedAt == 0 || g.now-guard.subscribedAt >= settleTime) &&
+			(best == nil || g.routes.compareHashes(guard, best) < 0) {
+			best = guard
+		}
+	}
+	if best != nil && g.isFresh() {
+		g.subscribeTo(best)
 	}
 }
 
@@ -109,5 +127,5 @@ func (g *GuardClient) HandleCatalog(now time.Duration, guard *Guard, change *cat
 	if g.catalog.Time.Window() > g.uncountedAfterCatalog.Last {
 		g.uncountedAfterCatalog = protocol.WindowSpan{}
 	}
-	g.reconcileMembers()
+	g.updateCell()
 }

@@ -23,9 +23,6 @@ const (
 	// guardReconnectTimeout is the silence after which a connection is replaced,
 	// because TCP's retransmission backoff would outlast a partition.
 	guardReconnectTimeout = 2 * time.Second
-	// discoveryDelay lets the configured guards name their member IDs before the
-	// catalog's addresses, which may be aliases of them, are dialed.
-	discoveryDelay = 500 * time.Millisecond
 	// settleTime is how long after it has started or returned a guard's clock may be behind, and its peers not connected.
 	settleTime = 4 * time.Second
 	// announcerCount best routes announce elections, as do the guards in use.
@@ -33,11 +30,12 @@ const (
 	announcerCount = 3
 )
 
-// GuardClient keeps the connections to the guards (this file), follows one guard's catalog (follower.go), and
-// chooses each session's route (route.go). It reads no request.
+// GuardClient selects guards (guard_set.go), keeps the connections to them (this file), follows one guard's catalog
+// (follower.go), and chooses each session's route (route.go). It reads no request.
 type GuardClient struct {
 	*environment
 	machine  sessionOwner
+	set      guardSet
 	routes   routeTable
 	follower follower
 }
@@ -60,6 +58,11 @@ type Guard struct {
 	configured bool
 	connected  bool
 	member     protocol.MemberID
+	// isInCell holds for the replicas of the cell's shard, and for all guards with one shard or RouteDirect.
+	isDialed, isInCell, isFallback bool
+	// These are uptimes: when it was last dialed or usable, when it was replaced as a fallback, and until when
+	// listReplicas needs it.
+	usableAt, replacedAt, neededUntil time.Duration
 	// pingedAt is the time of the last Ping; answeredPing is that of the last one answered.
 	pingedAt, answeredPing time.Duration
 	// silentSince is the uptime of the oldest unanswered Ping, or 0.
@@ -72,10 +75,6 @@ type Guard struct {
 	settledAt time.Duration
 	// terms has the term of each shard in its last pong.
 	terms []uint64
-	// stealPercent is from its last pong. isStarved says that this pong came before the uptime starvedUntil.
-	stealPercent int
-	starvedUntil time.Duration
-	isStarved    bool
 }
 
 func (g *Guard) isResponsive(uptime time.Duration) bool {
@@ -94,16 +93,13 @@ type emptyPayload struct{}
 
 func (emptyPayload) Code(*codec.Coder) {}
 
-func (g *GuardClient) addGuard(guard *Guard) {
-	g.routes.guards = append(g.routes.guards, guard)
-	g.output.MaintainGuard(guard)
-}
-
 // HandleGuardConnect reports a new connection to the guard.
 func (g *GuardClient) HandleGuardConnect(now time.Duration, guard *Guard) {
 	g.setTime(now)
-	guard.connected, guard.silentSince = true, 0
-	g.pingGuard(guard)
+	if guard.isDialed {
+		guard.connected, guard.silentSince = true, 0
+		g.pingGuard(guard)
+	}
 }
 
 // HandlePartialFrame reports progress within a large frame, such as a catalog snapshot, behind which pongs wait.
@@ -138,7 +134,6 @@ func (g *GuardClient) HandlePong(now time.Duration, guard *Guard, pong *protocol
 	g.setTime(now)
 	g.guardFrameAt = g.uptime
 	guard.member = pong.Member
-	g.routes.recordSteal(guard, pong.StealPercent, g.uptime)
 	if pong.Sent != 0 && guard.connected {
 		if !guard.isResponsive(g.uptime) || pong.Time == 0 || pong.Time.Sub(pong.CatalogTime) > catalogSilenceTimeout {
 			guard.settledAt = now + settleTime
@@ -183,8 +178,8 @@ func (g *GuardClient) pingGuard(guard *Guard) {
 		guard.silentSince = g.uptime
 	}
 	guard.pingedAt = g.now
-	isMuted := !g.isInUse(guard) && len(g.sessions) > 0 &&
-		g.routes.countBetterGuards(g.sessions[0], guard) >= announcerCount
+	isMuted := !g.isInUse(guard) && g.cellSession != nil &&
+		g.routes.countBetterGuards(g.cellSession, guard) >= announcerCount
 	profile := protocol.GatewayProfile{Memory: g.config.Memory, GatewayName: g.config.Name}
 	for _, s := range g.sessions {
 		// The lower of the two shows neither one slow reply, nor a pause that has ended.
@@ -204,7 +199,7 @@ func (g *GuardClient) pingAllGuards() {
 
 func (g *GuardClient) tickGuards() {
 	interval := pingInterval
-	unusedInterval := pingInterval * time.Duration(min(max(len(g.routes.guards)/guardsPerPingFactor, 1), maxPingFactor))
+	unusedInterval := pingInterval * time.Duration(min(max(len(g.set.known)/guardsPerPingFactor, 1), maxPingFactor))
 	if g.clock.Now(g.now) == 0 {
 		interval, unusedInterval = lightTickInterval, lightTickInterval
 	}
@@ -223,43 +218,8 @@ func (g *GuardClient) tickGuards() {
 }
 
 func (g *GuardClient) isInUse(guard *Guard) bool {
-	return guard == g.follower.source || slices.ContainsFunc(g.sessions, func(s *session) bool { return s.route == guard })
-}
-
-// reconcileMembers connects to the catalog's members and forgets discovered guards that left it.
-func (g *GuardClient) reconcileMembers() {
-	if g.uptime < discoveryDelay {
-		return
-	}
-	for _, guard := range slices.Clone(g.routes.guards) {
-		member := g.catalog.GetMember(guard.member)
-		if !guard.configured && (member == nil || member.Removed || member.Address != guard.Address) {
-			g.routes.guards = slices.DeleteFunc(g.routes.guards, func(other *Guard) bool { return other == guard })
-			g.output.ForgetGuard(guard)
-			g.markDisconnected(guard)
-		}
-	}
-	for _, member := range g.catalog.Members {
-		if !member.Removed && !g.hasGuard(&member) {
-			g.addGuard(&Guard{Address: member.Address, member: member.ID})
-		}
-	}
-}
-
-// ListDiscoveredAddresses returns the addresses that are dialed besides Config.Guards.
-func (g *GuardClient) ListDiscoveredAddresses() (addresses []string) {
-	for _, guard := range g.routes.guards {
-		if !guard.configured {
-			addresses = append(addresses, guard.Address)
-		}
-	}
-	return addresses
-}
-
-func (g *GuardClient) hasGuard(member *catalog.Member) bool {
-	return slices.ContainsFunc(g.routes.guards, func(guard *Guard) bool {
-		return guard.Address == member.Address || (guard.member == member.ID && guard.connected)
-	})
+	return guard == g.follower.source ||
+		slices.ContainsFunc(g.sessions, func(s *session) bool { return s.route == guard && !s.isDormant })
 }
 
 func (g *GuardClient) isSettled(guard *Guard) bool {

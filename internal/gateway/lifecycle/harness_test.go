@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -42,10 +43,13 @@ type harness struct {
 	currentLeader protocol.Leader
 	// paused guards answer nothing. Batches through a guard in unacknowledging are lost.
 	paused, unacknowledging map[*Guard]bool
+	// A guard of a member in failedMembers is paused as it is dialed.
+	failedMembers map[protocol.MemberID]bool
+	// idleCounts has the requests with protocol.NewIdleCountsHeader.
+	idleCounts []sentBatch
 	// Batches and echo requests for a shard in silentShards are lost on every route.
 	silentShards  map[protocol.ShardID]bool
 	flushInterval time.Duration // asked in new sessions
-	needsRelay    bool          // likewise
 	registrations []protocol.GatewayRegistration
 	subscribed    map[*Guard]bool
 	catalogFrozen bool
@@ -73,7 +77,53 @@ type harness struct {
 	handleWorkerFrame func(protocol.Frame, codec.Codable)
 }
 
+// newHarness returns a gateway of three guards that host every shard. All its sessions stay open.
 func newHarness(t *testing.T, shardCount int, routing Routing) *harness {
+	h := newUnstartedHarness(t)
+	var change catalog.Change
+	for shard := range protocol.ShardID(shardCount) {
+		change.Shards = append(change.Shards, catalog.Shard{ID: shard, Replicas: []protocol.MemberID{1, 2, 3}})
+	}
+	if shardCount > 1 {
+		change.Gateways = []protocol.GatewayRegistration{{Incarnation: testIncarnation}}
+	}
+	h.publish(change)
+	h.start([]string{"a", "b", "c"}, routing)
+	h.runFor(150 * time.Millisecond)
+	for _, s := range h.sessions[1:] {
+		s.settlements.beginWrite(new(DeferredAck))
+	}
+	h.runFor(50 * time.Millisecond)
+	if routing == RouteRelay || shardCount > 1 {
+		h.runFor(settleTime + pingInterval)
+	}
+	for _, s := range h.sessions {
+		require.True(t, s.isLive(h.uptime))
+	}
+	return h
+}
+
+func (h *harness) start(guards []string, routing Routing) {
+	h.Machine = New(Config{Incarnation: testIncarnation, Guards: guards, DecisionTimeout: time.Second,
+		Routing: routing, FlushInterval: time.Millisecond, MaxWorkerLinks: 1}, h)
+}
+
+// addGuards makes the gateway dial count more guards of its cell.
+func (h *harness) addGuards(count int) {
+	for range count {
+		guard := &Guard{configured: true, isInCell: true}
+		h.Guards.set.known = append(h.Guards.set.known, guard)
+		h.Guards.dialGuard(guard)
+		for index := range h.state.Shards {
+			h.state.Shards[index].Replicas = append(h.state.Shards[index].Replicas, protocol.MemberID(len(h.guards)))
+		}
+	}
+	if len(h.state.Shards) > 1 {
+		h.publish(catalog.Change{Shards: h.state.Shards})
+	}
+}
+
+func newUnstartedHarness(t *testing.T) *harness {
 	h := &harness{
 		t:               t,
 		time:            time.Second,
@@ -103,19 +153,7 @@ func newHarness(t *testing.T, shardCount int, routing Routing) *harness {
 			{Contracts: []catalog.Contract{{Tenant: assuredTenant, Model: 1, FloorRPS: 10, MaxRequestBytes: 1000}}},
 		},
 	}
-	for shard := range shardCount {
-		change.Shards = append(change.Shards, catalog.Shard{ID: protocol.ShardID(shard)})
-	}
 	h.state = new(catalog.Catalog).Apply(change)
-	h.Machine = New(Config{Incarnation: testIncarnation, Guards: []string{"a", "b", "c"}, DecisionTimeout: time.Second,
-		Routing: routing, FlushInterval: time.Millisecond, MaxWorkerLinks: 1}, h)
-	h.needsRelay = shardCount >= 8 // as the leaders of a cluster with hundreds of gateways ask
-	h.runFor(200 * time.Millisecond)
-	if routing == RouteRelay || h.needsRelay {
-		h.runFor(settleTime + pingInterval)
-	}
-	live, total := h.CountLiveSessions()
-	require.Equal(t, []int{shardCount, shardCount}, []int{live, total})
 	return h
 }
 
@@ -267,6 +305,10 @@ func (h *harness) takeReportKinds() (kinds []protocol.ReportKind) {
 func (h *harness) MaintainGuard(guard *Guard) {
 	h.guards = append(h.guards, guard)
 	guard.Attachment = protocol.MemberID(len(h.guards))
+	if index := slices.IndexFunc(h.state.Members, func(m catalog.Member) bool { return m.Address == guard.Address }); index >= 0 {
+		guard.Attachment = h.state.Members[index].ID
+	}
+	h.paused[guard] = h.paused[guard] || h.failedMembers[guard.Attachment.(protocol.MemberID)]
 	h.ReconnectGuard(guard)
 }
 
@@ -283,7 +325,10 @@ func (h *harness) ReconnectGuard(guard *Guard) {
 }
 
 func (h *harness) SendToGuard(guard *Guard, frame protocol.Frame, message codec.Codable) {
-	if request, isRequest := message.(*protocol.ShardRequest); isRequest && request.Epoch == protocol.EchoEpoch {
+	if request, isRequest := message.(*protocol.ShardRequest); isRequest && request.IsIdleCounts() {
+		h.idleCounts = append(h.idleCounts, sentBatch{*request, guard})
+		return
+	} else if isRequest && request.Epoch == protocol.EchoEpoch {
 		h.echoCounts[guard]++
 		// A leader answers an echo request even when it commits nothing.
 		if !h.paused[guard] && !h.silentShards[request.Shard] &&
@@ -329,7 +374,6 @@ func (h *harness) SendToGuard(guard *Guard, frame protocol.Frame, message codec.
 			h.headers[batch.Shard] = &protocol.ShardReply{
 				SessionHeader: protocol.SessionHeader{Shard: batch.Shard, Gateway: batch.Gateway, Epoch: batch.Epoch},
 				FanIn: protocol.FanIn{
-					NeedsRelay:    h.needsRelay,
 					FlushInterval: h.flushInterval,
 					RetryInterval: h.flushInterval,
 				},

@@ -20,9 +20,9 @@ type Routing uint8
 
 // The routings.
 const (
-	// RouteAuto follows the protocol.FanIn.NeedsRelay of each session's leader.
+	// RouteAuto sends to the guards of the gateway's cell, which relay to the leaders outside it.
 	RouteAuto Routing = iota
-	// RouteDirect sends each shard's batches straight to its leader.
+	// RouteDirect dials every guard, and sends each shard's batches straight to its leader.
 	RouteDirect
 	// RouteRelay sends all batches to one guard, which relays them.
 	RouteRelay
@@ -33,7 +33,7 @@ type Config struct {
 	Incarnation protocol.Incarnation
 	// Guards are the addresses to start from; the catalog's members are added to them.
 	Guards []string
-	// DiscoveredGuards are dialed too, until a catalog shows that they are no members.
+	// DiscoveredGuards may be dialed too, until a catalog shows that they are no members.
 	DiscoveredGuards []string
 	DecisionTimeout  time.Duration
 	Routing          Routing
@@ -142,7 +142,7 @@ type Machine struct {
 	batch protocol.ShardRequest
 }
 
-// New returns a Machine, which at once asks output to connect to config.Guards.
+// New returns a Machine, which at once asks output to connect to some of config.Guards.
 func New(config Config, output Output) *Machine {
 	m := &Machine{
 		environment: environment{config: config, output: output, catalog: &catalog.Catalog{}},
@@ -175,11 +175,12 @@ func New(config Config, output Output) *Machine {
 		links:       newLinkPool(output, config.MaxWorkerLinks),
 	}
 	for _, address := range config.Guards {
-		m.Guards.addGuard(&Guard{Address: address, configured: true})
+		m.Guards.set.known = append(m.Guards.set.known, &Guard{Address: address, configured: true})
 	}
 	for _, address := range config.DiscoveredGuards {
-		m.Guards.addGuard(&Guard{Address: address})
+		m.Guards.set.known = append(m.Guards.set.known, &Guard{Address: address})
 	}
+	m.Guards.selectGuards()
 	return m
 }
 
@@ -205,17 +206,6 @@ func (m *Machine) GetStatistics() Statistics {
 		}
 	}
 	return m.statistics
-}
-
-// CountLiveSessions returns the count of shards whose leader has answered in the
-// last SessionTimeout, and the count of all shards.
-func (m *Machine) CountLiveSessions() (live, total int) {
-	for _, s := range m.sessions {
-		if s.isLive(m.uptime) {
-			live++
-		}
-	}
-	return live, len(m.sessions)
 }
 
 func (m *Machine) adoptCatalog(next *catalog.Catalog) {

@@ -65,9 +65,7 @@ func TestNewLeaderThatKnowsFewGatewaysKeepsTheFlushInterval(t *testing.T) {
 
 func TestSilentLeaderWithManyGatewaysIsFirstTestedThroughTwoRelays(t *testing.T) {
 	h := newRelayHarness(t, highFanIn)
-	for range 20 {
-		h.Guards.addGuard(&Guard{configured: true})
-	}
+	h.addGuards(20)
 	h.runFor(time.Second)
 	clear(h.echoCounts)
 	h.silentShards[0] = true
@@ -79,9 +77,7 @@ func TestSilentLeaderWithManyGatewaysIsFirstTestedThroughTwoRelays(t *testing.T)
 
 func TestOnlyFewOfManyGuardsAnnounceElections(t *testing.T) {
 	h := newRelayHarness(t, highFanIn)
-	for range 20 {
-		h.Guards.addGuard(&Guard{configured: true})
-	}
+	h.addGuards(20)
 	h.runFor(2 * settleTime)
 	announcers := slices.DeleteFunc(slices.Clone(h.guards), func(guard *Guard) bool {
 		return h.lastPings[guard].MutesAnnouncements
@@ -195,9 +191,7 @@ func TestLeaderWithTooLittleCapacityDecidesOnlyAttemptsThatStillWait(t *testing.
 
 func TestGatewayMovesToItsBestRelaySoonAfterThatStarts(t *testing.T) {
 	h := newRelayHarness(t, highFanIn)
-	for range 20 {
-		h.Guards.addGuard(&Guard{configured: true})
-	}
+	h.addGuards(20)
 	h.runFor(2 * settleTime)
 	for _, guard := range h.guards {
 		require.LessOrEqual(

@@ -58,6 +58,7 @@ func (m *Machine) transferRequest(request *Request, shard protocol.ShardID) {
 	}
 	source, target := request.session, m.sessions[shard]
 	source.removeRequest(request)
+	m.wakeSession(target)
 	target.appendRequest(request)
 	request.Shard = shard
 	if request.Kind != KindExecute {

@@ -30,7 +30,8 @@ func (r *Request) newRedirectQuery() protocol.RedirectQuery {
 func (m *Machine) queueReplicaQuery(request *Request) {
 	s := request.session
 	if (!s.open || s.isStalled()) && request.phase == phaseUndecided && request.Kind != KindUsage &&
-		m.now >= request.nextReplicaQueryAt && m.catalog.Ownerships.IsFormerOwner(request.Attempt.Tenant, s.shard) {
+		m.now >= request.nextReplicaQueryAt && m.catalog.Ownerships.IsFormerOwner(request.Attempt.Tenant, s.shard) &&
+		len(m.Guards.listReplicas(s.shard)) > 0 {
 		request.nextReplicaQueryAt = m.now + replicaQueryInterval
 		s.replicaQueries = append(s.replicaQueries, request.newRedirectQuery())
 	}
@@ -39,11 +40,8 @@ func (m *Machine) queueReplicaQuery(request *Request) {
 func (m *Machine) sendReplicaQueries(s *session) {
 	for queries := range slices.Chunk(s.replicaQueries, protocol.MaxBatchItems) {
 		request := &protocol.RedirectRequest{Shard: s.shard, Gateway: m.config.Incarnation, Queries: queries}
-		for _, guard := range m.Guards.routes.guards {
-			if guard.connected && guard.isResponsive(m.uptime) &&
-				slices.Contains(m.catalog.Shards[s.shard].Replicas, guard.member) {
-				m.output.SendToGuard(guard, protocol.FrameRedirectRequest, request)
-			}
+		for _, guard := range m.Guards.listReplicas(s.shard) {
+			m.output.SendToGuard(guard, protocol.FrameRedirectRequest, request)
 		}
 	}
 	s.replicaQueries = nil

@@ -32,9 +32,14 @@ func (g *GuardClient) handleElection(s *session, elected protocol.Leader) {
 	if deposed == elected.Member {
 		deposed = 0
 	}
-	g.routes.setLeader(s.shard, elected)
-	route := s.route
-	if g.routes.isDirect(s) || route == nil || route.member == deposed || !route.isResponsive(g.uptime) {
+	g.routes.leaders[s.shard] = elected
+	if s.isDormant {
+		s.route, s.failureCount = nil, 0
+		return
+	}
+	route, isDirect := s.route, func(guard *Guard) bool { return g.routes.isDirect(s, guard) }
+	if route == nil || route.member == deposed || !route.isResponsive(g.uptime) ||
+		slices.ContainsFunc(g.routes.guards, isDirect) {
 		route = g.routes.chooseRoute(s, g.uptime, deposed)
 	}
 	if s.repliedAt != 0 {
@@ -48,22 +53,25 @@ func (g *GuardClient) handleElection(s *session, elected protocol.Leader) {
 // replaceRoute opens the session on the best guard other than its own, which has failed.
 func (g *GuardClient) replaceRoute(s *session) {
 	s.search.delayReturn(g.uptime)
-	route := g.routes.chooseRoute(s, g.uptime, s.route.member)
-	// No echo has tested the route, and a guard that has just returned answers gateways before its peers reach it.
-	for _, settled := range g.routes.listRoutes(s, g.uptime) {
-		if settled != s.route && g.isSettled(settled) {
-			route = settled
-			break
+	g.machine.openSession(s, g.chooseUntestedRoute(s, s.route.member))
+}
+
+// chooseUntestedRoute is routeTable.chooseRoute, but prefers settled relays: a guard that has just returned answers
+// gateways before its peers reach it.
+func (g *GuardClient) chooseUntestedRoute(s *session, excluded protocol.MemberID) *Guard {
+	for _, route := range g.routes.listRoutes(s, g.uptime) {
+		if route.member != excluded && (g.isSettled(route) || excluded == 0 && g.routes.isDirect(s, route)) {
+			return route
 		}
 	}
-	g.machine.openSession(s, route)
+	return g.routes.chooseRoute(s, g.uptime, excluded)
 }
 
 // reopenSession opens a closed session, on its last route if that is responsive and has not refused too many epochs.
 func (g *GuardClient) reopenSession(s *session) {
 	switch {
-	case s.route == nil:
-		g.machine.openSession(s, g.routes.chooseRoute(s, g.uptime, 0))
+	case s.route == nil || !s.route.isDialed:
+		g.machine.openSession(s, g.chooseUntestedRoute(s, 0))
 	case s.resetCount > 0 && s.resetCount%resetsPerRoute == 0:
 		s.search.delayReturn(g.uptime)
 		g.machine.openSession(s, g.routes.findNextGuard(s.route, g.uptime))
@@ -140,6 +148,11 @@ func (g *GuardClient) testRoutes(s *session) {
 	g.sendEchoRequest(s, s.route)
 	for index := first; index < first+count; index++ {
 		g.sendEchoRequest(s, others[index%len(others)])
+	}
+	// The shard of another cell may outlast all the guards of this one.
+	if index := slices.IndexFunc(others, func(guard *Guard) bool { return guard.isFallback }); index >= count &&
+		s != g.cellSession {
+		g.sendEchoRequest(s, others[index])
 	}
 	rounds.count++
 	rounds.lastAt = g.uptime

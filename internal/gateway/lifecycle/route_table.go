@@ -6,52 +6,54 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
-// routeTable orders the guards as routes to each shard's leader.
+// routeTable orders the dialed guards as routes to each shard's leader.
 type routeTable struct {
 	incarnation protocol.Incarnation
 	routing     Routing
+	cell        protocol.ShardID
 	guards      []*Guard
 	// leaders has the leader of each shard's highest known term.
-	leaders           []protocol.Leader
-	leadingGuardCount int
+	leaders []protocol.Leader
 }
 
-func (t *routeTable) setLeader(shard protocol.ShardID, elected protocol.Leader) {
-	t.leaders[shard] = elected
-	members := map[protocol.MemberID]bool{}
-	for _, leader := range t.leaders {
-		members[leader.Member] = true
-	}
-	delete(members, 0)
-	t.leadingGuardCount = len(members)
-}
-
-func (t *routeTable) isDirect(s *session) bool {
-	return t.routing == RouteDirect || t.routing == RouteAuto && !s.needsRelay
-}
-
-// getRank is highest for the shard's leader if the session is direct. The guards that lead no shard follow, which
-// spares the leaders packets, unless they are fewer than the leaders and would get more packets than those.
-// Starved guards come last among their kind. A rendezvous hash orders the rest: it spreads the gateways,
-// and is the same for all shards.
-func (t *routeTable) getRank(s *session, guard *Guard) uint64 {
-	if t.isDirect(s) && guard.member == t.leaders[s.shard].Member {
-		return math.MaxUint64
-	}
+// getHash is a rendezvous hash: it spreads the gateways over the guards, and is the same for all shards.
+func (t *routeTable) getHash(guard *Guard) uint64 {
 	const multiplier = 0x9e3779b97f4a7c15
-	hash := (uint64(t.incarnation) ^ guard.member*multiplier) * multiplier
-	hash = (hash ^ hash>>32) * multiplier >> 3
-	if !guard.isStarved {
-		hash |= 1 << 61
+	id := guard.member
+	if id == 0 {
+		id = xxh3.HashString(guard.Address)
 	}
-	isGuard := func(leader protocol.Leader) bool { return leader.Member == guard.member }
-	if len(t.guards) >= 2*t.leadingGuardCount && slices.ContainsFunc(t.leaders, isGuard) {
-		return hash
+	hash := (uint64(t.incarnation) ^ id*multiplier) * multiplier
+	return (hash ^ hash>>32) * multiplier >> 3
+}
+
+// compareHashes orders the guard with the higher hash first.
+func (t *routeTable) compareHashes(a, b *Guard) int { return cmp.Compare(t.getHash(b), t.getHash(a)) }
+
+// isDirect reports whether the guard is one of the cell's that leads the session's shard, and may be sent to.
+func (t *routeTable) isDirect(s *session, guard *Guard) bool {
+	return t.routing != RouteRelay && guard.isInCell && guard.member == t.leaders[s.shard].Member
+}
+
+// getRank is highest for a direct route. The cell's followers come next, then its leader, then the fallbacks.
+func (t *routeTable) getRank(s *session, guard *Guard) uint64 {
+	var tier uint64
+	switch {
+	case t.isDirect(s, guard):
+		return math.MaxUint64
+	case guard.isInCell && guard.member != t.leaders[t.cell].Member:
+		tier = 3
+	case guard.isInCell:
+		tier = 2
+	case guard.isFallback:
+		tier = 1
 	}
-	return hash | 1<<62
+	return tier<<61 | t.getHash(guard)
 }
 
 // countBetterGuards counts the connected guards of a higher rank.

@@ -14,7 +14,7 @@ const highFanIn = 16 * time.Millisecond
 
 // newRelayHarness relays 8 shards through member 2 to member 3, which asks for flushInterval.
 func newRelayHarness(t *testing.T, flushInterval time.Duration) *harness {
-	h := newHarness(t, 8, RouteAuto)
+	h := newHarness(t, 8, RouteRelay)
 	h.currentLeader, h.flushInterval = protocol.Leader{Term: 2, Member: 3}, flushInterval
 	h.runFor(2 * settleTime)
 	require.Same(t, h.guards[1], h.getLastBatch().guard)

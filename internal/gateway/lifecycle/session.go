@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,6 +20,11 @@ type session struct {
 	// inheritsUntil ends the time in which the previous leader's protocol.FanIn applies.
 	inheritsUntil time.Duration
 
+	// isDormant implies that the session is not open. isWaking holds in the first epoch after that.
+	isDormant, isWaking bool
+	// neededAt is the last time at which it had work.
+	neededAt time.Duration
+
 	open     bool
 	reopenAt time.Duration
 	route    *Guard
@@ -32,7 +38,8 @@ type session struct {
 	lastSentAt time.Duration
 	// These are from the leader's protocol.FanIn.
 	flushInterval, retryInterval time.Duration
-	needsRelay                   bool
+	// isRelayed says that the last batch did not go straight to the leader.
+	isRelayed bool
 
 	credit sendCredit
 	// holdingGates outlive an epoch, since their requests were never sent.
@@ -81,7 +88,7 @@ type pendingItems struct {
 }
 
 func newSession(shard protocol.ShardID) *session {
-	return &session{shard: shard, attemptQuota: newQuota(), lookupQuota: newQuota(),
+	return &session{shard: shard, isDormant: true, attemptQuota: newQuota(), lookupQuota: newQuota(),
 		counter: shedCounter{indexes: map[protocol.Shed]int{}}}
 }
 
@@ -91,7 +98,8 @@ func (s *session) isLive(uptime time.Duration) bool {
 
 // isStalled reports whether the leader has yet to answer in this epoch, or has become silent. Best-effort attempts
 // then stay in the gateway, so that the in-floor backlog of every gateway reaches the leader before them.
-func (s *session) isStalled() bool { return s.replyCount == 0 || s.search.isSilent() }
+// A session that has just woken has no sign of a fault.
+func (s *session) isStalled() bool { return s.replyCount == 0 && !s.isWaking || s.search.isSilent() }
 
 // isRouteSilent reports whether the route answers neither batches nor pings. The gateway may then be able to send but
 // not to receive, and each in-floor attempt would use the floor for a ticket that no client sees. So these attempts
@@ -129,12 +137,17 @@ func enqueue[T any](m *Machine, s *session, list *[]T, item T) {
 	}
 }
 
-// openSession starts a new epoch on route and restates what the gateway holds. A nil route closes the session.
-func (m *Machine) openSession(s *session, route *Guard) {
-	s.pending = pendingItems{}
+// resetSession discards the state of the session's epoch.
+func (m *Machine) resetSession(s *session) {
+	s.pending, s.isWaking = pendingItems{}, false
 	s.settlements.startEpoch()
 	s.credit.reset()
 	s.search.restart(m.uptime)
+}
+
+// openSession starts a new epoch on route and restates what the gateway holds. A nil route closes the session.
+func (m *Machine) openSession(s *session, route *Guard) {
+	m.resetSession(s)
 	s.open = route != nil
 	if !s.open {
 		s.reopenAt = m.now + resetRetryDelay
@@ -224,6 +237,10 @@ func (m *Machine) handleReset(s *session, sequence uint64) {
 
 func (m *Machine) tickSession(s *session) {
 	m.closeWindows(s)
+	m.updateDormancy(s)
+	if s.isDormant {
+		return
+	}
 	m.openGates(s)
 	if !s.open {
 		if m.now >= s.reopenAt {
@@ -289,6 +306,9 @@ func (m *Machine) sendBatch(s *session) {
 		room -= 1 + len(pending.counts[count].Shed)
 	}
 	batch.Counts = takeItems(&pending.counts, &count)
+	for index := range batch.Counts {
+		batch.Counts[index].From = cmp.Or(s.counter.idleFrom, batch.Counts[index].From)
+	}
 	hasWaitingAttempts := len(pending.inFloor) > 0 && m.isRouteSilent(s) ||
 		len(pending.bestEffort)+len(pending.lookups) > 0 && s.isStalled()
 	s.synchronized = s.synchronized ||
@@ -298,7 +318,8 @@ func (m *Machine) sendBatch(s *session) {
 	batch.Host, batch.Pressure = m.config.Host, m.getSharedPressure()
 	batch.RoundTrip = s.roundTrip
 	batch.QueueDelay, batch.Demand = s.credit.getDelay(m.uptime), s.getDemand(used)
-	batch.Synchronized = s.synchronized
+	s.isRelayed = s.route.member != m.Guards.routes.leaders[s.shard].Member
+	batch.Synchronized, batch.IsRelayed = s.synchronized, s.isRelayed
 	m.output.SendToGuard(s.route, protocol.FrameShardRequest, batch)
 	s.sentCount, s.lastSentAt = s.sentCount+1, m.now
 	hasRequests := len(batch.Attempts)+len(batch.Reports)+len(batch.Queries) > 0

@@ -181,7 +181,7 @@ func TestResetAndGapOpenANewEpoch(t *testing.T) {
 }
 
 func TestManyShardsShareOneGuard(t *testing.T) {
-	h := newHarness(t, 8, RouteAuto)
+	h := newHarness(t, 8, RouteRelay)
 	h.currentLeader = protocol.Leader{Term: 2, Member: 3}
 	h.runFor(time.Second)
 	h.batches = nil

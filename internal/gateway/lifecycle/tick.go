@@ -46,6 +46,7 @@ func (m *Machine) GetNextAdvance() time.Duration {
 
 func (m *Machine) runTick() {
 	m.measureDelay()
+	m.Guards.tickGuardSet()
 	m.Guards.tickGuards()
 	m.Guards.tickFollower()
 	m.tickRequests()
@@ -75,5 +76,5 @@ func (m *Machine) getTickInterval() time.Duration {
 
 // isRecovering reports whether the session is closed, or its route may soon count as silent.
 func (m *Machine) isRecovering(s *session) bool {
-	return !s.open || len(s.credit.batches) > 0 && m.uptime-s.credit.batches[0].sentAt >= busyTickInterval
+	return !s.open && !s.isDormant || len(s.credit.batches) > 0 && m.uptime-s.credit.batches[0].sentAt >= busyTickInterval
 }

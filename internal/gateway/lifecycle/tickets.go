@@ -53,6 +53,7 @@ func (m *Machine) Submit(now time.Duration, request *Request) {
 	request.Attempt.Handle, request.Shard = m.lastHandle, s.shard
 	m.setDecisionDeadline(request, request.InputAge)
 	m.requests.addRequest(m.lastHandle, request)
+	m.wakeSession(s)
 	s.appendRequest(request)
 	isExpired := request.InputAge > maxInputAge || request.HasLeft && request.InputAge >= m.config.DecisionTimeout
 	if request.Kind == KindExecute && isExpired {

@@ -12,12 +12,12 @@ const minWorkerReportRoundTrip = 4 * time.Millisecond
 
 // needsWorkerReport reports whether the worker should send the outcome to the guard, which takes this gateway's
 // network interface and rounds out of the outcome's path. The gateway reports too, so that message may be lost.
-// A stream's outcome needs the gateway's FirstContentTime. A leader that asks for a relay has packets to spare only
-// for the slow gateways.
+// A stream's outcome needs the gateway's FirstContentTime. A relayed session spares its leader's packets, so it asks
+// only if the gateway is slow.
 func (r *Request) needsWorkerReport() bool {
 	s := r.session
 	return r.Status.Class != protocol.BestEffort && !r.Attempt.Stream && !r.Async &&
-		s.roundTrip >= minWorkerReportRoundTrip && (!s.needsRelay || s.isGatewaySlow())
+		s.roundTrip >= minWorkerReportRoundTrip && (!s.isRelayed || s.isGatewaySlow())
 }
 
 // isGatewaySlow reports whether the leader finds this gateway much slower than the median one. That never holds

@@ -65,7 +65,7 @@ func TestOnlyASlowGatewayAsksForReportsThroughARelay(t *testing.T) {
 		request := newRequest(assuredTenant)
 		h, _ := startWithSlowLeader(t, request)
 		h.sessions[0].weight = weight
-		h.sessions[0].needsRelay = true
+		h.sessions[0].isRelayed = true
 		h.Workers.writeCall(request)
 		require.Equal(t, expected, h.getLastDispatch().ReportsOutcome, "weight %d", weight)
 		require.Equal(t, expected, h.getLastDispatch().IsGatewaySlow, "weight %d", weight)

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/record"
 )
 
@@ -9,6 +10,13 @@ func (l *Leader) handleBatch(batch *Batch, hasLease bool) {
 	isUsable := hasLease && l.ledger.IsLookupComplete()
 	for index, request := range batch.Requests {
 		l.prefetcher.prefetchRequests(batch.Requests[index:])
+		if request.IsIdleCounts() {
+			if isUsable {
+				l.logCounts(&session{reply: protocol.ShardReply{SessionHeader: request.SessionHeader},
+					decidedBelow: request.DecidedBelow}, request.Counts)
+			}
+			continue
+		}
 		from := l.sessions.acceptRequest(request, isUsable && l.shiftArrivals(request), l.step.elapsed)
 		if from != nil {
 			l.handleRequest(from, batch, index)
@@ -42,9 +50,17 @@ func (l *Leader) handleRequest(from *session, batch *Batch, index int) {
 	for index, query := range request.Queries {
 		l.queries.handleQuery(from, query, l.admitter.FindPrior(query.Key, &archived[len(request.Watches)+index]))
 	}
-	for _, counts := range request.Counts {
+	l.logCounts(from, request.Counts)
+	from.synchronized = request.Synchronized
+}
+
+// logCounts omits the windows that are logged already, which a Counts repeats after protocol.NewIdleCountsHeader.
+func (l *Leader) logCounts(from *session, list []protocol.Counts) {
+	for _, counts := range list {
+		if gateway := l.ledger.FindGateway(from.reply.Gateway); gateway != nil {
+			counts.From = max(counts.From, gateway.CountedThrough+1)
+		}
 		l.log.selectGateway(from)
 		_ = l.log.tryAppend(&record.Counts{Counts: counts}) // The ledger refuses counts that it already has.
 	}
-	from.synchronized = request.Synchronized
 }

@@ -21,7 +21,7 @@ type session struct {
 	broken           bool          // this epoch had a gap
 	expired          bool
 	dirty            bool
-	load             sessionLoad
+	isRelayed        bool // from its latest batch
 	credit           sessionCredit
 	failures         map[protocol.ModelID]*deliveryFailures
 }
@@ -38,7 +38,7 @@ type sessionTable struct {
 	issuer            creditIssuer
 	hostPressures     hostPressures
 	nextWeightUpdate  time.Duration
-	nextRouteReview   time.Duration
+	relayedCount      int // of ordered
 }
 
 // acceptRequest returns the request's session if it is the next batch of it.
@@ -49,15 +49,14 @@ func (t *sessionTable) acceptRequest(request *Request, isUsable bool, elapsed ti
 	}
 	if isUsable && request.Sequence == 0 && (current == nil || request.Epoch > current.reply.Epoch) {
 		if current == nil {
-			current = &session{load: sessionLoad{needsRelay: len(t.ordered) >= maxDirectSessions}}
-			current.credit = newSessionCredit()
+			current = &session{credit: newSessionCredit()}
 			t.byGateway[request.Gateway], t.ordered = current, append(t.ordered, current)
 		}
 		*current = session{
-			reply:  protocol.ShardReply{SessionHeader: request.SessionHeader},
-			dirty:  current.dirty,
-			load:   current.load,
-			credit: current.credit,
+			reply:     protocol.ShardReply{SessionHeader: request.SessionHeader},
+			dirty:     current.dirty,
+			isRelayed: current.isRelayed,
+			credit:    current.credit,
 		}
 	}
 	if !isUsable || current == nil || current.broken || request.Epoch != current.reply.Epoch ||
@@ -69,7 +68,7 @@ func (t *sessionTable) acceptRequest(request *Request, isUsable bool, elapsed ti
 		return nil
 	}
 	current.reply.Received++
-	current.load.itemCount += len(request.Attempts) + len(request.Reports)
+	t.setRelayed(current, request.IsRelayed)
 	current.credit.addBatch(&request.ShardRequest)
 	current.echoedBarrier = request.Barrier
 	current.delay, current.host = request.Delay, request.Host
@@ -99,10 +98,10 @@ func (t *sessionTable) addUpdate(to *session, handle uint64) *protocol.Update {
 func (t *sessionTable) flushReplies(elapsed time.Duration) {
 	t.updateWeights(elapsed)
 	t.issuer.updateCredits(elapsed, t.ordered)
-	t.reviewRoutes(elapsed)
+	fanIn := t.getFanIn()
 	for _, to := range t.dirty {
 		reply := &to.reply
-		reply.FanIn = t.getFanIn(to)
+		reply.FanIn = fanIn
 		reply.HostPressure = t.hostPressures.getPressure(to.host, elapsed)
 		reply.Credit, reply.Barrier = uint32(to.credit.granted), t.barrier
 		if gateway := t.log.ledger.FindGateway(reply.Gateway); gateway != nil {
@@ -134,6 +133,7 @@ func (t *sessionTable) expireSessions(elapsed time.Duration) {
 		current.expired = elapsed-current.lastReceivedAt > protocol.SessionTimeout
 		if current.expired {
 			delete(t.byGateway, current.reply.Gateway)
+			t.setRelayed(current, false)
 			t.recordExpiry(current, elapsed)
 		}
 		return current.expired

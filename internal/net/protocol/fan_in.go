@@ -8,8 +8,6 @@ import (
 
 // FanIn is what a leader asks of a gateway, so that its input does not grow with the count of gateways.
 type FanIn struct {
-	// NeedsRelay asks for a route through another guard, which merges the packets of many sessions.
-	NeedsRelay bool
 	// FlushInterval is the least average time between two batches.
 	FlushInterval time.Duration
 	// RetryInterval is the time in which the leader can take one packet from every gateway. It paces what
@@ -19,7 +17,6 @@ type FanIn struct {
 
 // Code implements codec.Codable.
 func (f *FanIn) Code(c *codec.Coder) {
-	codec.Flags(c, &f.NeedsRelay)
 	codec.Duration(c, &f.FlushInterval)
 	codec.Duration(c, &f.RetryInterval)
 }

@@ -72,6 +72,8 @@ func (h *SessionHeader) Code(c *codec.Coder) {
 type ShardRequest struct {
 	SessionHeader
 	Synchronized bool
+	// IsRelayed says that the gateway has sent the batch to another guard than the leader.
+	IsRelayed bool
 	// DecidedBelow promises that no attempt with a lower Handle will be sent again.
 	DecidedBelow uint64
 	// Delay is the gateway's recent mean of the wait for its processor plus the round trip to a leader.
@@ -113,7 +115,7 @@ func CodeTickets(c *codec.Coder, tickets *[]DecisionID, base DecisionID) {
 // Code implements codec.Codable.
 func (r *ShardRequest) Code(c *codec.Coder) {
 	r.SessionHeader.Code(c)
-	codec.Flags(c, &r.Synchronized)
+	codec.Flags(c, &r.Synchronized, &r.IsRelayed)
 	codec.Uint(c, &r.DecidedBelow)
 	codec.Duration(c, &r.Delay)
 	codec.Uint(c, &r.Host)
@@ -387,7 +389,8 @@ func (q *Query) Code(c *codec.Coder) {
 // in the finished windows From to Through. A gateway sends one each second, even
 // an empty one, without gaps, and resends those above ShardReply.CountedThrough
 // in a new session. Each Shed is one of the MaxBatchItems; a window with more is
-// split into parts, of which all but the last have Partial set.
+// split into parts, of which all but the last have Partial set. The empty ones
+// for a shard outside its cell go with NewIdleCountsHeader.
 type Counts struct {
 	From, Through Window
 	Part          uint32

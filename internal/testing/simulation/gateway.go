@@ -14,18 +14,19 @@ const decisionTimeout = time.Second
 // gateway is a gateway process: the lifecycle.Output of one lifecycle.Machine.
 type gateway struct {
 	*process
-	lifecycle *lifecycle.Machine
-	timer     *timer
-	attempts  []*attempt
+	lifecycle   *lifecycle.Machine
+	timer       *timer
+	attempts    []*attempt
+	cancelDials map[*lifecycle.Guard]func()
 }
 
 // closedLink is the Attachment of a link that was closed while it dialed.
 type closedLink struct{}
 
 func (s *simulation) bootGateway(p *process) {
-	g := &gateway{process: p}
+	g := &gateway{process: p, cancelDials: map[*lifecycle.Guard]func(){}}
 	config := lifecycle.Config{Incarnation: p.incarnation, DecisionTimeout: decisionTimeout, Routing: s.Routing,
-		FlushInterval: 2 * time.Millisecond, MaxWorkerLinks: s.MaxWorkerLinks}
+		FlushInterval: 2 * time.Millisecond, MaxWorkerLinks: s.MaxWorkerLinks, Name: p.name}
 	for _, other := range s.machines[roleGuard] {
 		config.Guards = append(config.Guards, other.name)
 	}
@@ -52,13 +53,13 @@ func (g *gateway) step(call func(now time.Duration)) {
 
 // MaintainGuard implements lifecycle.Output.
 func (g *gateway) MaintainGuard(target *lifecycle.Guard) {
-	g.maintainConnection(g.machinesByName[target.Address], func(connected *socket) {
+	g.cancelDials[target] = g.maintainConnection(g.machinesByName[target.Address], func(connected *socket) {
 		target.Attachment, connected.onFrame = connected, func(frame protocol.Frame, payload []byte) {
 			g.step(func(now time.Duration) {
 				switch frame {
 				case protocol.FrameShardReply:
 					reply := decode[protocol.ShardReply](payload)
-					g.overrideFanIn(now, reply)
+					g.overrideFanIn(reply)
 					g.observeRedirects(reply)
 					g.lifecycle.HandleReply(now, reply)
 				case protocol.FrameRedirectReply:
@@ -84,17 +85,15 @@ func (g *gateway) MaintainGuard(target *lifecycle.Guard) {
 }
 
 // overrideFanIn makes a small scenario's reply that of a leader with hundreds of gateways.
-func (g *gateway) overrideFanIn(now time.Duration, reply *protocol.ShardReply) {
+func (g *gateway) overrideFanIn(reply *protocol.ShardReply) {
 	reply.FlushInterval = max(reply.FlushInterval, g.MinFlushInterval)
 	reply.RetryInterval = max(reply.RetryInterval, g.MinFlushInterval)
-	if g.RelayTogglePeriod > 0 {
-		reply.NeedsRelay = (int(now/g.RelayTogglePeriod)+g.index+int(reply.Shard))%2 == 0
-	}
 }
 
 // ForgetGuard implements lifecycle.Output.
 func (g *gateway) ForgetGuard(target *lifecycle.Guard) {
-	panic("the gateway forgets the configured guard " + target.Address)
+	g.cancelDials[target]()
+	delete(g.cancelDials, target)
 }
 
 // ReconnectGuard implements lifecycle.Output.

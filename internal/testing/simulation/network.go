@@ -251,15 +251,23 @@ func (p *process) exchangeHellos(dialing *socket) {
 }
 
 // maintainConnection dials again whenever the connection ends, as transport.Endpoint.Maintain does.
-func (p *process) maintainConnection(to *machine, onConnect func(*socket), onDisconnect func()) {
-	delay := minRedialDelay
+func (p *process) maintainConnection(to *machine, onConnect func(*socket), onDisconnect func()) (cancel func()) {
+	delay, isCancelled := minRedialDelay, false
+	var current *socket
 	var connect func()
 	redial := func() {
 		p.schedule(p.drawDuration(delay/2, delay), connect)
 		delay = min(2*delay, maxRedialDelay)
 	}
 	connect = func() {
+		if isCancelled {
+			return
+		}
 		p.dial(to, redialTimeout, func(connected *socket) {
+			if current = connected; isCancelled {
+				connected.Close()
+				return
+			}
 			if connected == nil {
 				redial()
 				return
@@ -272,6 +280,10 @@ func (p *process) maintainConnection(to *machine, onConnect func(*socket), onDis
 		})
 	}
 	connect()
+	return func() {
+		isCancelled = true
+		current.Close()
+	}
 }
 
 // decode panics on a malformed payload, which only a bug can produce here.

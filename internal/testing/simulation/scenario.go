@@ -89,7 +89,7 @@ type Scenario struct {
 	// Floors has one element for each tenant with a contract. The other tenants offer BestEffortRPS.
 	Floors                     []uint32
 	TenantCount, BestEffortRPS int
-	// The tenants of each of the first SubsetShardCount shards use only that shard's share of the gateways.
+	// The tenants of each of the first SubsetShardCount shards use only the gateways of their cell.
 	SubsetShardCount int
 	// LoadFactors are the multiples of its floor, or of BestEffortRPS, that a tenant may offer in a second.
 	LoadFactors                            []float64
@@ -116,8 +116,8 @@ type Scenario struct {
 	// MinFlushInterval replaces a shorter protocol.ShardReply.FlushInterval, as if the leader had hundreds of
 	// idle gateways besides the simulated ones.
 	MinFlushInterval time.Duration
-	// RelayTogglePeriod, unless 0, is the time after which each session's protocol.FanIn.NeedsRelay is inverted.
-	RelayTogglePeriod time.Duration
+	// CellRotationPeriod, unless 0, is the time after which each gateway moves to the next cell.
+	CellRotationPeriod time.Duration
 }
 
 // DrawScenario returns the small scenario of a seed.
@@ -167,7 +167,7 @@ func drawScenario(seed uint64, minShardCount int) Scenario {
 		drawn.MinFlushInterval = drawElement(s, 0, 4*time.Millisecond, 16*time.Millisecond)
 	}
 	if drawn.Routing == lifecycle.RouteAuto {
-		drawn.RelayTogglePeriod = time.Second
+		drawn.CellRotationPeriod = time.Second
 	}
 	if !drawn.Mode.keepsMajority() && s.drawPercent(10) {
 		drawn.VoterCount = 1

@@ -251,7 +251,7 @@ func (s *simulation) startCluster() {
 	s.startMachines(roleGateway)
 	s.waitUntil(startupTimeout, func() string {
 		for _, g := range s.gateways {
-			if live, _ := g.lifecycle.CountLiveSessions(); live < s.ShardCount || g.lifecycle.GetCatalog().Keys.Len() == 0 {
+			if !g.lifecycle.HasStarted() || g.lifecycle.GetCatalog().Keys.Len() == 0 {
 				return g.name + " is not ready"
 			}
 		}
@@ -272,6 +272,7 @@ func (s *simulation) runLoad() {
 	}
 	s.startProcessors()
 	s.startOverload()
+	s.rotateCells()
 	s.startFaults()
 	s.changeAlias()
 	s.toggleSuspension()
