@@ -84,26 +84,31 @@ func startGatewayStub(t *testing.T, name string, weight, pendingCount *atomic.In
 
 // startHAProxy runs the shipped configuration in front of two stubs, and returns its URL.
 func startHAProxy(t *testing.T, firstWeight, secondWeight, pendingCount *atomic.Int64) string {
+	firstServer := startGatewayStub(t, "first", firstWeight, pendingCount)
+	secondServer := startGatewayStub(t, "second", secondWeight, pendingCount)
+	config := strings.NewReplacer(
+		"gateway-1.internal:8080 port 9100 agent-port 9100", firstServer,
+		"gateway-2.internal:8080 port 9100 agent-port 9100", secondServer,
+	).Replace(deploy.HAProxyConfig)
+	firstWeight.Store(100)
+	secondWeight.Store(100)
+	return runHAProxy(t, config)
+}
+
+// runHAProxy runs config on a port of its own, and returns its URL.
+func runHAProxy(t *testing.T, config string, arguments ...string) string {
 	haproxy := testenv.RequireProgram(t, "haproxy")
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	listenerFile, err := listener.(*net.TCPListener).File()
 	require.NoError(t, err)
 	require.NoError(t, listener.Close())
-	firstServer := startGatewayStub(t, "first", firstWeight, pendingCount)
-	secondServer := startGatewayStub(t, "second", secondWeight, pendingCount)
-	config := strings.NewReplacer(
-		"bind :8000", "bind fd@3",
-		"gateway-1.internal:8080 port 9100 agent-port 9100", firstServer,
-		"gateway-2.internal:8080 port 9100 agent-port 9100", secondServer,
-	).Replace(deploy.HAProxyConfig)
+	config = strings.Replace(config, "bind :8000", "bind fd@3", 1)
 	path := filepath.Join(t.TempDir(), "haproxy.cfg")
 	// Each thread has its own connections to the gateways.
 	config = fmt.Sprintf("global\n    nbthread 1\n    maxconn %d\n%s", haproxyMaxConnections, config)
 	require.NoError(t, os.WriteFile(path, []byte(config), 0o600))
-	firstWeight.Store(100)
-	secondWeight.Store(100)
-	command := exec.CommandContext(t.Context(), haproxy, "-db", "-f", path)
+	command := exec.CommandContext(t.Context(), haproxy, append([]string{"-db", "-f", path}, arguments...)...)
 	command.ExtraFiles = []*os.File{listenerFile}
 	require.NoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() }) // The context has killed it.

@@ -21,7 +21,11 @@ const exitTimeout = 20 * time.Second
 func (m *machine) coordinateRun(ctx context.Context) error {
 	arguments := []string{"init", "--dir", m.getPath(clusterDirectory), "--shards", fmt.Sprint(m.shardCount)}
 	for index, host := range m.guardHosts {
-		arguments = append(arguments, "--guard", getGuardName(index)+"="+joinHostPort(host, guardPort))
+		guard := getGuardName(index) + "=" + joinHostPort(host, guardPort)
+		if zone := m.getZone(index); zone != "" {
+			guard += ",zone=" + zone
+		}
+		arguments = append(arguments, "--guard", guard)
 	}
 	if err := m.runCommand(ctx, "init", m.executable, arguments...); err != nil {
 		return err
@@ -34,9 +38,12 @@ func (m *machine) coordinateRun(ctx context.Context) error {
 		return err
 	}
 	log.Print("every node is ready")
-	err := m.runBench(ctx, "prepare", planDirectory, "--scenario", m.scenarioFile, "--start-in", m.startDelay.String(),
-		"--parts", fmt.Sprint(len(m.loadHosts)), "--fault-parts", fmt.Sprint(len(m.listHosts())-len(m.loadHosts)))
-	if err != nil {
+	arguments = []string{"--scenario", m.scenarioFile, "--start-in", m.startDelay.String(),
+		"--parts", fmt.Sprint(len(m.loadHosts)), "--fault-parts", fmt.Sprint(len(m.listHosts()) - len(m.loadHosts))}
+	if m.isSteered {
+		arguments = append(arguments, "--steered")
+	}
+	if err := m.runBench(ctx, "prepare", planDirectory, arguments...); err != nil {
 		return err
 	}
 	if err := errors.Join(m.publishDirectory(planDirectory), m.downloadFromAll(ctx, loadEnded, loadEnded)); err != nil {
@@ -51,7 +58,7 @@ func (m *machine) coordinateRun(ctx context.Context) error {
 		return err
 	}
 	log.Printf("the records are in %s", m.getPath(runDirectory))
-	return m.writeUsageTable()
+	return errors.Join(m.writeUsageTable(), m.writeRoleTable())
 }
 
 // collectRecords downloads every machine's records, and lets it exit. Guards serve each other's audit reads, so

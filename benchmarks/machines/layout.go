@@ -33,6 +33,14 @@ func joinHostPort(host string, port int) string { return net.JoinHostPort(host, 
 
 func getGuardName(index int) string { return fmt.Sprint("guard-", index+1) }
 
+// getZone returns the zone of a role's process with that index, as `floorguard dev` assigns it, or "".
+func (m *machine) getZone(index int) string {
+	if count := m.scenario.Cluster.Zones; count > 0 {
+		return string(rune('a' + index%count))
+	}
+	return ""
+}
+
 // listHosts returns each machine once, in the order of bench's part numbers.
 func (m *machine) listHosts() (hosts []string) {
 	for _, host := range slices.Concat(m.loadHosts, m.guardHosts, m.gatewayHosts, m.workerHosts) {
@@ -58,6 +66,7 @@ func (m *machine) buildNode(role pki.Role, index int, host string, port, opsPort
 	return placedNode{host: host, Node: clusterfile.Node{
 		Name:    name,
 		Role:    role,
+		Zone:    m.getZone(index),
 		Address: joinHostPort(host, port),
 		OpsURL:  "http://" + joinHostPort(host, opsPort),
 		LogFile: filepath.Join(m.outputDirectory, name+".log"),
@@ -108,6 +117,9 @@ func (m *machine) buildNodes() (nodes []placedNode) {
 		worker.addArguments("--guards", guards, "--advertise", worker.Address, "--model", m.scenario.Model,
 			"--slots", fmt.Sprint(sizes.Slots), "--capacity-rps", fmt.Sprint(sizes.CapacityRPS),
 			"--execution-log", worker.ExecutionLog)
+		if worker.Zone != "" {
+			worker.addArguments("--zone", worker.Zone)
+		}
 		if m.backendURL != "" {
 			worker.addArguments("--backend", m.backendURL)
 		} else {

@@ -160,6 +160,7 @@ func (m *machine) runPart(ctx context.Context, part int) error {
 		usage, err = measureUsage(ctx, m.host, time.UnixMicro(run.Start), time.UnixMicro(run.GetEnd()))
 		return err
 	})
+	group.Go(func() error { return m.recordPhaseCounters(ctx, run) })
 	group.Go(func() error { return m.runBench(ctx, "run", runDirectory, "--part", fmt.Sprint(part)) })
 	err = group.Wait()
 	return errors.Join(err, os.WriteFile(m.getPath(recordsDirectory, getUsageFileName(m.host)), []byte(usage), 0o600))

@@ -4,6 +4,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log"
@@ -27,7 +28,7 @@ type options struct {
 	shardCount                                       int
 	timeout, startDelay, flushInterval               time.Duration
 	backendURL                                       string
-	isBareChain, skipsCheck                          bool
+	isBareChain, skipsCheck, isSteered               bool
 }
 
 func main() {
@@ -41,7 +42,8 @@ func main() {
 	pflag.StringVar(&o.executable, "floorguard", "bin/floorguard", "the binary of the nodes")
 	pflag.StringVar(&o.benchExecutable, "bench", "", "the binary that offers load and checks (default: --floorguard)")
 	pflag.StringVar(&o.scenarioFile, "scenario", "", "the scenario file, whose cluster section sizes the cluster")
-	pflag.IntVar(&o.shardCount, "shards", 1, "the number of shards")
+	pflag.IntVar(&o.shardCount, "shards", 0, "the number of shards (default: the scenario's, or 1)")
+	pflag.BoolVar(&o.isSteered, "steered", false, "send each tenant to the gateways of its cell")
 	pflag.StringVar(&o.runName, "run", "run", "a name that differs between consecutive runs")
 	pflag.StringVar(&o.workDirectory, "work-dir", "/var/tmp/floorguard-machines", "parent of the run's temporary files")
 	pflag.StringVar(&o.outputDirectory, "output", "results", "parent of the run's report and logs")
@@ -82,6 +84,7 @@ func runMachine(o options) error {
 	if o.benchExecutable == "" {
 		o.benchExecutable = o.executable
 	}
+	o.shardCount = cmp.Or(o.shardCount, s.Cluster.Shards, 1)
 	m := &machine{options: o, scenario: s}
 	m.workDirectory = filepath.Join(o.workDirectory, o.runName)
 	m.outputDirectory = filepath.Join(o.outputDirectory, o.runName)

@@ -23,7 +23,7 @@ type benchFlags struct {
 	scenarioFile, traceFile, clusterFile, outputDirectory string
 	backendURL, protocol                                  string
 	generatorNice                                         int
-	json, tls                                             bool
+	json, tls, steered                                    bool
 }
 
 func (f *benchFlags) addScenarioFlags(command *cobra.Command) {
@@ -34,6 +34,7 @@ func (f *benchFlags) addScenarioFlags(command *cobra.Command) {
 			"for the scenario's groups that use a trace")
 	command.Flags().StringVar(&f.protocol, "protocol", "", "http1 or http2, instead of the scenario's client.protocol")
 	command.Flags().BoolVar(&f.tls, "tls", false, "set the scenario's client.tls")
+	command.Flags().BoolVar(&f.steered, "steered", false, "set the scenario's client.steered")
 }
 
 func (f *benchFlags) addJSONFlag(command *cobra.Command) {
@@ -57,6 +58,9 @@ func (f *benchFlags) loadScenario() (*scenario.Scenario, error) {
 	s, err := scenario.Load(f.scenarioFile, f.traceFile)
 	if err == nil && protocol != "" {
 		s.Client.Protocol = protocol
+	}
+	if err == nil && f.steered {
+		s.Client.Steered = true
 	}
 	if err == nil && f.tls {
 		s.Client.TLS = true

@@ -89,6 +89,7 @@ func (s *server) buildRoutes() http.Handler {
 		"GET /v1/status":                    s.getStatus,
 		"GET /v1/activity":                  s.getActivity,
 		"GET " + historyPath:                s.getHistory,
+		"GET " + cellsPath:                  s.listCells,
 		"GET /v1/node":                      s.getNodeReport,
 		"POST " + applyPath:                 s.routeApply,
 		"POST " + planPath:                  s.routeToControlLeader(s.planTenants),

@@ -104,7 +104,7 @@ func (b *Bench) runAndCollect(ctx context.Context, s *scenario.Scenario) (err er
 		return err
 	}
 	if s.Client.Balancer != scenario.BalancerNone {
-		stop, err := b.startHAProxy(ctx, s.Client.Balancer)
+		stop, err := b.startHAProxy(ctx, s.Client)
 		if err != nil {
 			return err
 		}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/floorguard/floorguard/deploy"
 	"github.com/floorguard/floorguard/internal/cli/clusterfile"
+	"github.com/floorguard/floorguard/internal/cli/steering"
 	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/tools/bench/scenario"
 )
@@ -61,14 +62,26 @@ func writeServerLines(config *strings.Builder, gateways []clusterfile.Node) erro
 }
 
 // startHAProxy starts HAProxy in front of the cluster's gateways, and sets b.haproxyURL.
-func (b *Bench) startHAProxy(ctx context.Context, balancer scenario.Balancer) (stop func(), err error) {
-	config, err := buildHAProxyConfig(b.Cluster.ListNodes(pki.RoleGateway), balancer)
+func (b *Bench) startHAProxy(ctx context.Context, client scenario.Client) (stop func(), err error) {
+	config, err := buildHAProxyConfig(b.Cluster.ListNodes(pki.RoleGateway), client.Balancer)
 	if err != nil {
 		return nil, err
 	}
 	path := filepath.Join(b.Directory, "haproxy.cfg")
 	if err := os.WriteFile(path, []byte(config), 0o600); err != nil {
 		return nil, err
+	}
+	arguments, environment := []string{"-f", path}, os.Environ()
+	if client.Steered {
+		cells, err := b.listCells(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if _, err := steering.WriteHAProxyFiles(b.Directory, config, cells); err != nil {
+			return nil, err
+		}
+		arguments = append(arguments, "-f", filepath.Join(b.Directory, steering.BackendsFileName))
+		environment = append(environment, steering.MapVariable+"="+filepath.Join(b.Directory, steering.MapFileName))
 	}
 	var listenConfig net.ListenConfig
 	listenConfig.SetMultipathTCP(false)
@@ -81,7 +94,8 @@ func (b *Bench) startHAProxy(ctx context.Context, balancer scenario.Balancer) (s
 		return nil, err
 	}
 	defer func() { _ = listenerFile.Close() }()
-	check := exec.CommandContext(ctx, "haproxy", "-c", "-f", path)
+	check := exec.CommandContext(ctx, "haproxy", append(arguments, "-c")...)
+	check.Env = environment
 	check.ExtraFiles = []*os.File{listenerFile}
 	if output, err := check.CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("client.balancer needs haproxy 2.4 or later on PATH: %w: %s", err, output)
@@ -91,7 +105,8 @@ func (b *Bench) startHAProxy(ctx context.Context, balancer scenario.Balancer) (s
 		return nil, err
 	}
 	defer func() { _ = logFile.Close() }()
-	command := exec.CommandContext(ctx, "haproxy", "-db", "-f", path)
+	command := exec.CommandContext(ctx, "haproxy", append(arguments, "-db")...)
+	command.Env = environment
 	command.ExtraFiles = []*os.File{listenerFile}
 	command.Stderr = logFile
 	if err := command.Start(); err != nil {

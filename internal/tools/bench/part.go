@@ -62,13 +62,16 @@ func (b *Bench) runPart(ctx context.Context, part int, processes injector.Proces
 	}
 	start := time.UnixMicro(run.Start)
 	observations := injector.Run(ctx, injector.Config{
-		Scenario:       plan.Scenario,
-		Start:          start,
-		Cluster:        b.Cluster,
-		Processes:      processes,
-		FirstPart:      part == 0,
-		GetGroup:       monitor.getGroup,
-		MoveTenant:     monitor.client.MoveTenant,
+		Scenario:   plan.Scenario,
+		Start:      start,
+		Cluster:    b.Cluster,
+		Processes:  processes,
+		FirstPart:  part == 0,
+		GetGroup:   monitor.getGroup,
+		MoveTenant: monitor.client.MoveTenant,
+		AddCell: func(ctx context.Context, shard int, guards []string) error {
+			return addCell(ctx, client, shard, guards)
+		},
 		StartSuccessor: b.ownCluster.StartSuccessor,
 		DrainWorkers: func(ctx context.Context, names []string) error {
 			request := admin.DrainRequest{Drained: true}
@@ -170,6 +173,7 @@ func Generate(ctx context.Context, directory string, index int, output io.Writer
 		Index:          index,
 		GatewayURLs:    plan.GatewayURLs,
 		APIKeys:        plan.APIKeys,
+		Steering:       plan.Steering,
 		AuthorityPEM:   plan.AuthorityPEM,
 		Directory:      directory,
 		ReportProgress: func(progress generator.Progress) { writeErr = cmp.Or(writeErr, encoder.Encode(progress)) },

@@ -21,6 +21,7 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/tools/bench/injector"
 	"github.com/floorguard/floorguard/internal/tools/bench/scenario"
+	"github.com/floorguard/floorguard/internal/tools/bench/workload"
 	"github.com/floorguard/floorguard/internal/tools/checker/history"
 )
 
@@ -37,6 +38,7 @@ type plan struct {
 	Scenario    *scenario.Scenario `json:"scenario"`
 	GatewayURLs []string           `json:"gateway_urls"`
 	APIKeys     []string           `json:"api_keys"`
+	Steering    *workload.Steering `json:"steering,omitempty"`
 	// AuthorityPEM is the certificate of the cluster's authority.
 	AuthorityPEM []byte `json:"authority_pem"`
 }
@@ -191,6 +193,10 @@ func (b *Bench) writePlan(ctx context.Context, s *scenario.Scenario, parts Parts
 		}
 		run.Gateways = []string{haproxyName}
 		p.GatewayURLs = []string{b.haproxyURL}
+	} else if s.Client.Steered {
+		if p.Steering, err = b.planSteering(ctx, run); err != nil {
+			return err
+		}
 	}
 	for _, tenant := range run.Tenants {
 		p.APIKeys = append(p.APIKeys, b.Cluster.APIKeys[tenant.Name])
@@ -264,6 +270,7 @@ func describeRun(s *scenario.Scenario, cluster *clusterfile.File, status *admin.
 	for _, shard := range status.Shards {
 		run.ShardVoters = append(run.ShardVoters, listVoters(shard.GroupStatus))
 	}
+	run.ShardVoters = append(run.ShardVoters, s.ListAddedCells()...)
 	weights, _ := s.TokenWeights.Scale() // The scenario is validated.
 	run.TokenWeights = history.TokenWeights{
 		Input: int64(weights.Input), CachedInput: int64(weights.CachedInput), Output: int64(weights.Output),

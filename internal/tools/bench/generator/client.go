@@ -48,7 +48,7 @@ func (g *generator) startRequest(request workload.Request, scheduled int64) {
 	if request.Has(workload.Duplicate) {
 		duplicate := *c
 		duplicate.Behavior &^= workload.Lookup | workload.Replay | workload.Conflict
-		g.scheduleAttempt(&duplicate, history.KindSubmit, g.chooseOtherGateway(request.Gateway), scheduled)
+		g.scheduleAttempt(&duplicate, history.KindSubmit, g.chooseSteeredGateway(request.Tenant, request.Gateway), scheduled)
 	}
 	if tenantCount := len(g.config.APIKeys); request.Has(workload.CrossTenant) && tenantCount > 1 {
 		crossTenant := &call{Request: request, id: c.id, retriesLeft: c.retriesLeft}
@@ -95,6 +95,18 @@ func (g *generator) chooseOtherGateway(gateway uint16) uint16 {
 	return uint16((int(gateway) + 1 + g.random.IntN(len(g.pools)-1)) % len(g.pools))
 }
 
+// chooseSteeredGateway is chooseOtherGateway within the tenant's cell, if the load is steered and the cell has several.
+func (g *generator) chooseSteeredGateway(tenant, gateway uint16) uint16 {
+	gateways := g.config.Steering.ListGateways(int(tenant))
+	if len(gateways) < 2 {
+		return g.chooseOtherGateway(gateway)
+	}
+	if chosen := gateways[g.random.IntN(len(gateways)-1)]; chosen != gateway {
+		return chosen
+	}
+	return gateways[len(gateways)-1]
+}
+
 // finishAttempt records an attempt and schedules the call's next one, which goes to another gateway.
 func (g *generator) finishAttempt(e *exchange, retryAfterMs int64) {
 	attempt, now := &e.attempt, g.getTime()
@@ -112,7 +124,7 @@ func (g *generator) finishAttempt(e *exchange, retryAfterMs int64) {
 		}
 	}
 	if kind, delay, more := g.chooseNextAttempt(e.call, attempt, retryAfterMs); more && now < g.drainDeadline {
-		g.scheduleAttempt(e.call, kind, g.chooseOtherGateway(attempt.Gateway), now+delay)
+		g.scheduleAttempt(e.call, kind, g.chooseSteeredGateway(attempt.Tenant, attempt.Gateway), now+delay)
 	}
 }
 

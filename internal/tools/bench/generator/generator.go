@@ -42,6 +42,8 @@ type Config struct {
 	Index int
 	// GatewayURLs and APIKeys are indexed like Run.Gateways and Run.Tenants.
 	GatewayURLs, APIKeys []string
+	// Steering is nil unless the scenario has client.steered.
+	Steering *workload.Steering
 	// AuthorityPEM is trusted for https URLs, besides the system's authorities.
 	AuthorityPEM []byte
 	// Directory receives the attempts file.
@@ -142,11 +144,12 @@ func Run(ctx context.Context, config Config) (err error) {
 		}
 		g.pools = append(g.pools, p)
 	}
-	if g.schedule, err = workload.NewSchedule(
+	if g.schedule, err = workload.NewSteeredSchedule(
 		config.Scenario,
 		config.Index,
 		config.Run.Generators,
 		len(g.pools),
+		config.Steering,
 	); err != nil {
 		return err
 	}

@@ -96,7 +96,8 @@ var actions = map[scenario.Action]action{
 		inject:    doNothing,
 		revert:    resumeNode,
 	},
-	scenario.ActionMove:    {}, // It acts on no node: see moveTenant.
+	scenario.ActionAddCell: {}, // See changePlacement.
+	scenario.ActionMove:    {}, // It acts on no node: see changePlacement.
 	scenario.ActionReplace: {}, // See replaceWorkers.
 	scenario.ActionResume:  {aspect: aspectPause, local: true},
 	scenario.ActionSet:     {aspect: aspectSetting, getEffect: getSettingEffect, inject: putFault, revert: clearFault},

@@ -42,6 +42,8 @@ type Config struct {
 	GetGroup func(ctx context.Context, shard int) (Group, error)
 	// MoveTenant returns once the tenant is on the shard.
 	MoveTenant func(ctx context.Context, tenant string, shard int) error
+	// AddCell returns once the shard exists on those guards, and has its share of the tenants.
+	AddCell func(ctx context.Context, shard int, guards []string) error
 	// StartSuccessor starts one of Cluster.Successors, and DrainWorkers returns once the workers have no ticket.
 	StartSuccessor func(clusterfile.Node) error
 	DrainWorkers   func(ctx context.Context, names []string) error
@@ -133,8 +135,8 @@ func (i *injector) runFault(ctx context.Context, fault scenario.Fault, number in
 	if !i.FirstPart && (!action.local || isGroup && !i.hasLocalGuard) || !wait.Sleep(ctx, time.Until(due)-resolutionLead) {
 		return
 	}
-	if fault.Action == scenario.ActionMove {
-		i.moveTenant(ctx, fault, due)
+	if fault.Action == scenario.ActionMove || fault.Action == scenario.ActionAddCell {
+		i.changePlacement(ctx, fault, due)
 		return
 	}
 	label := strings.TrimSpace(fmt.Sprintf("%s %s %s", fault.Action, fault.Value, fault.Files))

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/base/wait"
@@ -42,7 +43,7 @@ func ValidateTargets(s *scenario.Scenario, cluster *clusterfile.File) error {
 			if fault.Action == scenario.ActionMove { // Its target is a tenant.
 				continue
 			}
-			for _, target := range append([]string{fault.Target}, fault.From...) {
+			for _, target := range append(strings.Split(fault.Target, ","), fault.From...) {
 				if _, isGroup := groupTargets[target]; !isGroup && len(cluster.ListNodes(roleTargets[target])) == 0 &&
 					cluster.FindNode(target) == nil && len(listZoneNodes(cluster, target)) == 0 {
 					return fmt.Errorf(

@@ -44,6 +44,8 @@ const (
 	ActionResume Action = "resume"
 	// ActionMove moves the tenant in Target to Shard. It is not reverted.
 	ActionMove Action = "move"
+	// ActionAddCell adds Shard on the comma-separated guards in Target, and then rebalances the tenants.
+	ActionAddCell Action = "add-cell"
 	// ActionReplace replaces the target's worker processes by ones with new names and disks, in the order in Value.
 	ActionReplace Action = "replace"
 )
@@ -65,6 +67,7 @@ var Actions = []Action{
 	ActionRestart,
 	ActionResume,
 	ActionMove,
+	ActionAddCell,
 	ActionReplace,
 }
 
@@ -140,16 +143,28 @@ type Fault struct {
 	Duration time.Duration `yaml:"duration"`
 }
 
-// MovesTenant reports whether a fault moves the named tenant.
+// MovesTenant reports whether a fault may move the named tenant.
 func (s *Scenario) MovesTenant(name string) bool {
 	for _, phase := range s.Phases {
 		for _, fault := range phase.Faults {
-			if fault.Action == ActionMove && fault.Target == name {
+			if fault.Action == ActionMove && fault.Target == name || fault.Action == ActionAddCell {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// ListAddedCells returns the guards of each ActionAddCell.
+func (s *Scenario) ListAddedCells() (guards [][]string) {
+	for _, phase := range s.Phases {
+		for _, fault := range phase.Faults {
+			if fault.Action == ActionAddCell {
+				guards = append(guards, strings.Split(fault.Target, ","))
+			}
+		}
+	}
+	return guards
 }
 
 // ReplacesWorkers reports whether a fault is an ActionReplace.

@@ -79,6 +79,8 @@ const (
 type Client struct {
 	Protocol Protocol `yaml:"protocol"`
 	Balancer Balancer `yaml:"balancer"`
+	// Steered sends each tenant's requests, but not their retries, to the gateways that its cell has before the run.
+	Steered bool `yaml:"steered"`
 	// TLS makes the gateways of the scenario's own cluster serve https.
 	TLS bool `yaml:"tls"`
 	// Generators is the number of processes on each machine.

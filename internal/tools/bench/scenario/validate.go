@@ -239,7 +239,7 @@ func (f *Fault) validate(v validator, phaseDuration time.Duration) {
 	)
 	v.require(len(f.From) == 0 || f.Action == ActionPartition, "from", "does not apply to action %s", f.Action)
 	v.require(
-		f.Duration == 0 || f.Action != ActionRestart && f.Action != ActionResume && f.Action != ActionMove,
+		f.Duration == 0 || !slices.Contains([]Action{ActionRestart, ActionResume, ActionMove, ActionAddCell}, f.Action),
 		"duration",
 		"does not apply to action %s",
 		f.Action,

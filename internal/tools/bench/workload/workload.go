@@ -72,7 +72,8 @@ type tenantStream struct {
 	next  int64
 	// stride is the count of generators that share the tenant's arrivals.
 	stride int
-	// cumulativeWeights selects among the gateways that follow firstGateway.
+	// cumulativeWeights selects among the elements of gateways from the index firstGateway on.
+	gateways          []uint16
 	firstGateway      int
 	cumulativeWeights []float64
 }
@@ -92,20 +93,34 @@ func (h *streamHeap) Pop() any {
 
 // Schedule yields one generator's requests in order of time.
 type Schedule struct {
-	streams                      streamHeap
-	random                       *rand.Rand
-	nextNumber                   uint64
-	generatorCount, gatewayCount int
+	streams        streamHeap
+	random         *rand.Rand
+	nextNumber     uint64
+	generatorCount int
 }
 
 // NewSchedule returns the schedule of one of generatorCount generators. It reads the trace files.
 func NewSchedule(s *scenario.Scenario, generator, generatorCount, gatewayCount int) (*Schedule, error) {
+	return NewSteeredSchedule(s, generator, generatorCount, gatewayCount, nil)
+}
+
+// NewSteeredSchedule is NewSchedule with each tenant on the gateways of its cell, unless steering is nil.
+func NewSteeredSchedule(
+	s *scenario.Scenario, generator, generatorCount, gatewayCount int, steering *Steering,
+) (*Schedule, error) {
 	schedule := &Schedule{
 		random:     rand.New(rand.NewPCG(s.Seed, math.MaxUint64-uint64(generator))),
-		nextNumber: uint64(generator), generatorCount: generatorCount, gatewayCount: gatewayCount,
+		nextNumber: uint64(generator), generatorCount: generatorCount,
 	}
 	traces := map[string][]traceRow{} // by file
-	weights := make(map[*scenario.Group][]float64)
+	type weightsKey struct {
+		group        *scenario.Group
+		gatewayCount int
+	}
+	weights, allGateways := make(map[weightsKey][]float64), make([]uint16, gatewayCount)
+	for index := range allGateways {
+		allGateways[index] = uint16(index)
+	}
 	for index := range s.Groups {
 		group := &s.Groups[index]
 		if group.Trace != nil && traces[group.Trace.File] == nil {
@@ -119,18 +134,26 @@ func NewSchedule(s *scenario.Scenario, generator, generatorCount, gatewayCount i
 			!slices.ContainsFunc(traces[group.Trace.File], func(row traceRow) bool { return len(row.blockIDs) > 0 }) {
 			return nil, fmt.Errorf("trace %s has no hash_ids, which prefixes needs: use Mooncake's JSON Lines", group.Trace.File)
 		}
-		cumulative := scenario.GetZipfWeights(min(cmp.Or(group.Gateways, gatewayCount), gatewayCount), group.GatewayZipf)
-		for rank := 1; rank < len(cumulative); rank++ {
-			cumulative[rank] += cumulative[rank-1]
-		}
-		weights[group] = cumulative
 	}
 	for index, tenant := range s.ListTenants() {
+		gateways := allGateways
+		if steering != nil {
+			gateways = steering.ListGateways(index)
+		}
+		key := weightsKey{tenant.Group, min(cmp.Or(tenant.Group.Gateways, len(gateways)), len(gateways))}
+		if weights[key] == nil {
+			cumulative := scenario.GetZipfWeights(key.gatewayCount, key.group.GatewayZipf)
+			for rank := 1; rank < len(cumulative); rank++ {
+				cumulative[rank] += cumulative[rank-1]
+			}
+			weights[key] = cumulative
+		}
 		random := rand.New(rand.NewPCG(s.Seed, uint64(index)))
 		stream := &tenantStream{
 			index:             uint16(index),
-			firstGateway:      random.IntN(gatewayCount),
-			cumulativeWeights: weights[tenant.Group],
+			gateways:          gateways,
+			firstGateway:      random.IntN(len(gateways)),
+			cumulativeWeights: weights[key],
 		}
 		var trace []traceRow
 		if tenant.Group.Trace != nil {
@@ -171,7 +194,7 @@ func (s *Schedule) Next() (Request, bool) {
 	request := Request{
 		Key:    history.Key{Request: s.TakeNumber(), Tenant: stream.index},
 		Offset: stream.next, Group: group,
-		Gateway: uint16((stream.firstGateway + rank) % s.gatewayCount),
+		Gateway: stream.gateways[(stream.firstGateway+rank)%len(stream.gateways)],
 		Behavior: s.drawOneOf(Stream, group.Shares.Stream, group.Shares.Async, group.Shares.Cancel) |
 			s.drawOneOf(Duplicate, group.Shares.Duplicate, group.Shares.Disconnect) |
 			s.drawOneOf(Lookup, group.Shares.Lookup, group.Shares.Replay, group.Shares.Conflict) |
