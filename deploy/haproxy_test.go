@@ -110,6 +110,7 @@ func runHAProxy(t *testing.T, config string, arguments ...string) string {
 	require.NoError(t, os.WriteFile(path, []byte(config), 0o600))
 	command := exec.CommandContext(t.Context(), haproxy, append([]string{"-db", "-f", path}, arguments...)...)
 	command.ExtraFiles = []*os.File{listenerFile}
+	command.Stderr = t.Output()
 	require.NoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() }) // The context has killed it.
 	require.NoError(t, listenerFile.Close())

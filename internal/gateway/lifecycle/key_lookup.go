@@ -68,9 +68,10 @@ func (m *Machine) shedStaleLookups(s *session) {
 			request.releaseQuota()
 		}
 	}
-	isLeaderPrompt := s.credit.getDelay(m.uptime) <= wait
+	// Without a standing backlog, an old lookup has waited for an outage, and its answer is guard_unavailable.
+	isBacklogAtFault := s.credit.getDelay(m.uptime) <= wait && m.hasStandingLookupBacklog(s)
 	s.pending.lookups = slices.DeleteFunc(waiting, func(request *Request) bool {
-		if isStale := isLeaderPrompt && request.deadline-m.now <= wait; !isStale &&
+		if isStale := isBacklogAtFault && request.deadline-m.now <= wait; !isStale &&
 			(request.quota != nil || m.startKeyLookup(request)) {
 			return false
 		}
