@@ -45,7 +45,9 @@ func (m *machine) recordPhaseCounters(ctx context.Context, run *history.Run) err
 
 // writeRoleTable writes roles.txt: what each role's machines used for each request of the scenario's rates.
 func (m *machine) writeRoleTable() error {
-	table := []byte("role      phase         requests/s  machine CPU µs/request  TCP segments/request  busiest machine's segments/s\n")
+	table := []byte(
+		"role      phase         requests/s  machine CPU µs/request  TCP segments/request  busiest machine's segments/s\n",
+	)
 	for _, role := range []struct {
 		name  string
 		hosts []string

@@ -372,7 +372,7 @@ func (g *gateway) readMonotonic() time.Duration { return time.Since(g.start) }
 
 func (g *gateway) getClusterTime() protocol.Time { return g.machine.GetClusterTime(g.readMonotonic()) }
 
-// checkReadiness requires the registration and every shard's leader at first, and later only lifecycle.Machine.CanServe.
+// checkReadiness requires the registration and every shard's leader at first, and later only CanServe.
 func (g *gateway) checkReadiness() error {
 	g.mutex.Lock()
 	canServe, hasStarted := g.machine.CanServe(), g.machine.HasStarted()

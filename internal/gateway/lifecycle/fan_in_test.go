@@ -59,7 +59,10 @@ func TestRelaysSpreadEvenlyOverTheFollowersOfTheCell(t *testing.T) {
 	const gatewayCount = 1000
 	table := routeTable{leaders: []protocol.Leader{{Member: 1}, {Member: 4}}}
 	for member := protocol.MemberID(1); member <= 4; member++ {
-		table.guards = append(table.guards, &Guard{member: member, answeredPing: 1, isInCell: member < 4, isFallback: member == 4})
+		table.guards = append(
+			table.guards,
+			&Guard{member: member, answeredPing: 1, isInCell: member < 4, isFallback: member == 4},
+		)
 	}
 	random, counts := rand.New(rand.NewPCG(1, 0)), map[protocol.MemberID]int{}
 	for range gatewayCount {

@@ -52,7 +52,10 @@ func (g *GuardClient) releaseGuard(guard *Guard) {
 
 // reconcileMembers adds the catalog's members to the known guards, and removes discovered guards that left it.
 func (g *GuardClient) reconcileMembers() {
-	members := slices.DeleteFunc(slices.Clone(g.catalog.Members), func(member catalog.Member) bool { return member.Removed })
+	members := slices.DeleteFunc(
+		slices.Clone(g.catalog.Members),
+		func(member catalog.Member) bool { return member.Removed },
+	)
 	for _, guard := range slices.Clone(g.set.known) {
 		index := slices.IndexFunc(members, func(member catalog.Member) bool { return member.Address == guard.Address })
 		switch {

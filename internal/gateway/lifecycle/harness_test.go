@@ -305,7 +305,10 @@ func (h *harness) takeReportKinds() (kinds []protocol.ReportKind) {
 func (h *harness) MaintainGuard(guard *Guard) {
 	h.guards = append(h.guards, guard)
 	guard.Attachment = protocol.MemberID(len(h.guards))
-	if index := slices.IndexFunc(h.state.Members, func(m catalog.Member) bool { return m.Address == guard.Address }); index >= 0 {
+	if index := slices.IndexFunc(
+		h.state.Members,
+		func(m catalog.Member) bool { return m.Address == guard.Address },
+	); index >= 0 {
 		guard.Attachment = h.state.Members[index].ID
 	}
 	h.paused[guard] = h.paused[guard] || h.failedMembers[guard.Attachment.(protocol.MemberID)]

@@ -49,12 +49,12 @@ func buildCells(current *catalog.Catalog) []Cell {
 			cells[index].Guards = append(cells[index].Guards, current.GetMember(member).Name)
 		}
 	}
-	for _, tenant := range current.Tenants.All() {
+	for tenant := range current.Tenants.All() {
 		if !tenant.Deleted {
 			cells[tenant.Shard].Tenants = append(cells[tenant.Shard].Tenants, tenant.Name)
 		}
 	}
-	for _, key := range current.Keys.All() {
+	for key := range current.Keys.All() {
 		if tenant := current.GetTenant(key.Tenant); tenant != nil && !tenant.Deleted && !key.Revoked {
 			cell := &cells[tenant.Shard]
 			cell.KeyHashes = append(cell.KeyHashes, hex.EncodeToString(key.Hash[:KeyHashBytes]))
