@@ -3,10 +3,11 @@ info:
   title: Floorguard tenant API
   version: '1'
   description: >-
-    The OpenAI-compatible API that every gateway serves. Inference bodies list only the fields that the gateway
+    The OpenAI- and Anthropic-compatible API that every gateway serves. Inference bodies list only the fields that the gateway
     reads; the others go to the model server. docs/tenant-api.md explains retries, streams and limits.
 security:
   - apiKey: []
+  - apiKeyHeader: []
 paths:
   /v1/chat/completions:
     post:
@@ -70,6 +71,54 @@ paths:
                   required: [input]
                   properties:
                     input: {oneOf: [{type: string}, {type: array, items: {}}]}
+      responses:
+        '200': {$ref: '#/components/responses/Output'}
+        '202': {$ref: '#/components/responses/Accepted'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/responses:
+    post:
+      operationId: createResponse
+      summary: Run a request of OpenAI's Responses API, without stored state
+      parameters:
+        - $ref: '#/components/parameters/IdempotencyKey'
+        - $ref: '#/components/parameters/Prefer'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [model, input]
+              properties:
+                model: {type: string, minLength: 1}
+                stream: {type: boolean, nullable: true}
+                input: {oneOf: [{type: string}, {type: array, items: {}}]}
+                instructions: {type: string, nullable: true}
+                max_output_tokens: {type: integer, format: int32, minimum: 0, nullable: true}
+      responses:
+        '200': {$ref: '#/components/responses/Output'}
+        '202': {$ref: '#/components/responses/Accepted'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/messages:
+    post:
+      operationId: createMessage
+      summary: Run a request of Anthropic's Messages API
+      parameters:
+        - $ref: '#/components/parameters/IdempotencyKey'
+        - $ref: '#/components/parameters/Prefer'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [model, messages]
+              properties:
+                model: {type: string, minLength: 1}
+                stream: {type: boolean, nullable: true}
+                messages: {type: array, items: {}}
+                system: {oneOf: [{type: string}, {type: array, items: {}}]}
+                max_tokens: {type: integer, format: int32, minimum: 0, nullable: true}
       responses:
         '200': {$ref: '#/components/responses/Output'}
         '202': {$ref: '#/components/responses/Accepted'}
@@ -154,6 +203,7 @@ paths:
 components:
   securitySchemes:
     apiKey: {type: http, scheme: bearer}
+    apiKeyHeader: {type: apiKey, in: header, name: x-api-key}
   parameters:
     IdempotencyKey:
       name: Idempotency-Key
@@ -186,7 +236,7 @@ components:
     Location: {description: The path of the status object, required: true, schema: {type: string}}
   responses:
     Output:
-      description: The model server's response. A stream ends with [DONE] or with a data frame that holds an error.
+      description: The response. A stream ends with its API's terminal event, or with an event that holds an error.
       headers:
         X-Request-Id: {$ref: '#/components/headers/X-Request-Id'}
         Floorguard-Ticket: {$ref: '#/components/headers/Floorguard-Ticket'}
@@ -249,6 +299,7 @@ components:
             type: object
             required: [error]
             properties:
+              type: {type: string, enum: [error], description: Only in /v1/messages}
               error: {$ref: '#/components/schemas/Error'}
   schemas:
     Class: {type: string, enum: [assured, best_effort]}

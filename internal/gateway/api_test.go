@@ -218,7 +218,7 @@ func testBadInput(t *testing.T, c *cluster) {
 		{400, "request_id_expired", call{id: "01600000-0000-7000-8000-000000000000", body: valid}},
 		{404, "model_not_found", call{body: `{"model":"<none>","messages":[]}`}},
 		{404, "request_not_found", newLookup("unknown", "")},
-		{404, "path_not_found", call{path: "/v1/responses", body: valid}},
+		{404, "path_not_found", call{path: "/v1/responses/resp_1", body: valid}},
 		{405, "invalid_request", call{method: http.MethodGet}},
 		{413, "request_too_large", call{body: strings.Repeat(" ", 8<<20+1)}},
 	} {

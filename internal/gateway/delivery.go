@@ -22,10 +22,11 @@ const (
 	maxPartialEventBytes = 2 * protocol.OutputBlockBytes
 )
 
-var eventEnd = []byte("\n\n")
+// namedEventData occurs once in each event that has a name.
+var eventEnd, namedEventData = []byte("\n\n"), []byte("\ndata: ")
 
-// streamTail is the end of a stream that is not a whole event, because a block ends there. It waits for the
-// rest, so that an error event can follow at any time.
+// streamTail is the end of a stream that is not a whole event, because a block ends there or the event
+// waits for protocol.API.StreamEnd. It waits for the rest, so that an error event can follow at any time.
 type streamTail struct {
 	partialEvent []byte
 	// isMidEvent says that a part of an event above maxPartialEventBytes was written.
@@ -34,6 +35,8 @@ type streamTail struct {
 	// keepaliveCheckInterval.
 	hasStartedStream bool
 	writtenAt        time.Duration
+	// eventCount counts the written events of an API that numbers them.
+	eventCount int
 }
 
 // GetOutputRoom implements lifecycle.Output.
@@ -101,6 +104,9 @@ func (x *exchange) writeEvents(data []byte) {
 	}
 	if end > 0 {
 		x.conn.WriteChunk(data[:end])
+		if x.Endpoint.GetAPI().Errors == protocol.ErrorsResponses {
+			x.eventCount += bytes.Count(data[:end], namedEventData)
+		}
 		x.isMidEvent, x.writtenAt = isTooLarge, x.gateway.nextKeepaliveCheck-keepaliveCheckInterval
 	}
 	x.partialEvent = append([]byte(nil), data[end:]...)
@@ -116,6 +122,15 @@ func (x *exchange) startStream(scratch *responseScratch) {
 	scratch.headers.add("Cache-Control", "no-cache")
 	scratch.headers.add("X-Accel-Buffering", "no")
 	x.conn.StartStream(scratch.headers)
+}
+
+// completeStream writes the terminal event, of which the worker's output may have the start.
+func (x *exchange) completeStream() {
+	scratch := &x.gateway.scratch
+	x.startStream(scratch)
+	x.isMidEvent = false
+	scratch.body = append(append(scratch.body[:0], x.partialEvent...), x.Endpoint.GetAPI().StreamEnd...)
+	x.endStream(successLabel, scratch.body)
 }
 
 // endStream aborts the response if an event is incomplete, so that the client discards that instead of parsing it.

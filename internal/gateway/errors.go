@@ -30,7 +30,7 @@ var (
 		http.StatusUnauthorized,
 		"invalid_api_key",
 		"",
-		"the API key is missing, unknown, revoked or expired; send it as Authorization: Bearer KEY",
+		"the API key is missing, unknown, revoked or expired; send it as Authorization: Bearer KEY, or x-api-key: KEY",
 	}
 	errRequestNotFound = &apiError{
 		http.StatusNotFound,
@@ -61,7 +61,8 @@ var (
 		http.StatusNotFound,
 		"path_not_found",
 		"",
-		"unknown path; the API is POST /v1/chat/completions, /v1/completions and /v1/embeddings; " +
+		"unknown path; the API is POST /v1/chat/completions, /v1/completions, /v1/embeddings, " +
+			"/v1/responses and /v1/messages; " +
 			"GET /v1/models, /v1/models/{id}, /v1/contracts and /v1/usage; GET and DELETE /v1/requests/{request_id}",
 	}
 	errOverloaded = newCauseError(

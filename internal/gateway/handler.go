@@ -98,8 +98,8 @@ func (x *exchange) route() *apiError {
 		}
 	}
 	path, query, _ := bytes.Cut(target, []byte("?"))
-	for endpoint, endpointPath := range protocol.EndpointPaths {
-		if string(path) == endpointPath {
+	for endpoint := range protocol.APIs {
+		if string(path) == protocol.APIs[endpoint].Path {
 			x.Endpoint = protocol.Endpoint(endpoint)
 			return x.serveMethod(header.IsPost(), "POST", (*exchange).serveInference)
 		}
@@ -134,15 +134,14 @@ func (x *exchange) serveMethod(isAllowed bool, allow string, serve func(*exchang
 		x.allow = allow
 		return &apiError{http.StatusMethodNotAllowed, "invalid_request", "", "this path accepts only " + allow}
 	}
-	scheme, secret, _ := bytes.Cut(x.conn.GetHeader().Peek(fasthttp.HeaderAuthorization), []byte(" "))
-	key := x.view.catalog.Authenticate(bytes.TrimSpace(secret))
+	secret := x.readAPIKey()
+	key := x.view.catalog.Authenticate(secret)
 	if key == nil {
-		if suspended := x.view.catalog.FindSuspendedKey(bytes.TrimSpace(secret)); suspended != nil {
+		if suspended := x.view.catalog.FindSuspendedKey(secret); suspended != nil {
 			return x.refuseSuspendedKey(suspended.Tenant)
 		}
 	}
-	if key == nil || key.Tenant == 0 || x.view.catalog.GetTenant(key.Tenant).Deleted ||
-		!bytes.EqualFold(scheme, []byte("Bearer")) {
+	if key == nil || key.Tenant == 0 || x.view.catalog.GetTenant(key.Tenant).Deleted {
 		return x.refuseUnknownName(errInvalidKey)
 	}
 	x.Attempt.Tenant = key.Tenant
@@ -150,6 +149,16 @@ func (x *exchange) serveMethod(isAllowed bool, allow string, serve func(*exchang
 	x.account = x.view.getAccount(key.Tenant)
 	x.conn.SetAccount(&x.account.Account)
 	return serve(x)
+}
+
+// readAPIKey returns the bearer token, or else the header in which Anthropic's clients send their key, on any path.
+func (x *exchange) readAPIKey() []byte {
+	header := x.conn.GetHeader()
+	scheme, secret, _ := bytes.Cut(header.Peek(fasthttp.HeaderAuthorization), []byte(" "))
+	if !bytes.EqualFold(scheme, []byte("Bearer")) {
+		secret = header.Peek("X-Api-Key")
+	}
+	return bytes.TrimSpace(secret)
 }
 
 // refuseSuspendedKey counts an inference request as unconfirmed: its body is not read, and its key may have been

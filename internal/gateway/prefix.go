@@ -1,11 +1,9 @@
 package gateway
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 
-	"github.com/valyala/fasthttp"
 	"github.com/zeebo/xxh3"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -16,9 +14,8 @@ const prefixKeyLabel = "floorguard prefix key\x00"
 
 // setPrefixHashes describes the start of a generation's prompt, unless that is short.
 func (x *exchange) setPrefixHashes(summary *bodySummary) {
-	if len(summary.prompt) >= protocol.MinPrefixBytes && x.Endpoint != protocol.EndpointEmbeddings {
-		_, apiKey, _ := bytes.Cut(x.conn.GetHeader().Peek(fasthttp.HeaderAuthorization), []byte(" "))
-		x.Attempt.Prefixes = hashPrefixes(bytes.TrimSpace(apiKey), summary)
+	if len(summary.system)+len(summary.prompt) >= protocol.MinPrefixBytes && x.Endpoint.GetAPI().Generates() {
+		x.Attempt.Prefixes = hashPrefixes(x.readAPIKey(), summary)
 	}
 }
 
@@ -26,7 +23,8 @@ func (x *exchange) setPrefixHashes(summary *bodySummary) {
 // gateway gets the same hashes, and a guard, which stores no API key, cannot test a guess of a prompt against them.
 // A prompt_cache_key separates the hashes from those of other keys, and the last hash then depends on no prompt.
 func hashPrefixes(apiKey []byte, summary *bodySummary) protocol.PrefixHashes {
-	prefixes := protocol.PrefixHashes{Level: protocol.GetPrefixLevel(len(summary.prompt))}
+	systemBytes := len(summary.system)
+	prefixes := protocol.PrefixHashes{Level: protocol.GetPrefixLevel(systemBytes + len(summary.prompt))}
 	var buffer [128]byte
 	key := sha256.Sum256(append(append(buffer[:0], prefixKeyLabel...), apiKey...))
 	scope := xxh3.HashStringSeed(summary.promptCacheKey, xxh3.HashString(summary.model))
@@ -37,7 +35,13 @@ func hashPrefixes(apiKey []byte, summary *bodySummary) protocol.PrefixHashes {
 	digest, start := scope, 0
 	for index := int(prefixes.Level) - 1; index >= 0; index-- {
 		end := prefixes.GetPrefixBytes(index)
-		digest, start = xxh3.HashStringSeed(summary.prompt[start:end], digest), end
+		if start < systemBytes {
+			digest = xxh3.HashStringSeed(summary.system[start:min(end, systemBytes)], digest)
+		}
+		if end > systemBytes {
+			digest = xxh3.HashStringSeed(summary.prompt[max(start-systemBytes, 0):end-systemBytes], digest)
+		}
+		start = end
 		if index < protocol.MaxPrefixHashes {
 			prefixes.Hashes[index] = sign(digest)
 		}

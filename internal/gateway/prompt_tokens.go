@@ -27,6 +27,8 @@ type tokenCursor struct {
 	jsonscan.Cursor
 	// multibyteTokens is protocol.RequestSize.MultibyteTokens of the text that countTokens has passed.
 	multibyteTokens int
+	// hasBlocks says that the API has typed blocks or items for reasoning, tool calls and their results.
+	hasBlocks bool
 }
 
 // textKind says which strings of a JSON value the model reads.
@@ -107,11 +109,12 @@ func (c *tokenCursor) countMessageTokens() (tokenCount, earlierReasoningCount in
 		}
 		var messageCount, messageReasoningCount int
 		var isUser, hasOtherRole bool
+		messageStart := c.Offset
 		for c.Enter(); c.NextItem(); {
 			key, _ := c.ReadKey()
 			c.Peek()
 			start := c.Offset
-			if kind := classifyField(key); kind == reasoningText {
+			if kind := c.classifyField(key); kind == reasoningText {
 				messageReasoningCount += c.countTokens(kind)
 			} else {
 				messageCount += c.countTokens(kind)
@@ -120,6 +123,10 @@ func (c *tokenCursor) countMessageTokens() (tokenCount, earlierReasoningCount in
 				isUser = c.Text[start:c.Offset] == `"user"`
 				hasOtherRole = hasOtherRole || !isUser
 			}
+		}
+		if c.hasBlocks {
+			blockCount := min(countReasoningBlockTokens(c.Text[messageStart:c.Offset]), messageCount)
+			messageCount, messageReasoningCount = messageCount-blockCount, messageReasoningCount+blockCount
 		}
 		tokenCount += max(messageCount, 1-messageReasoningCount) // Like any object, it has at least 1 token.
 		reasoningCount += messageReasoningCount
@@ -155,7 +162,7 @@ func (c *tokenCursor) countTokens(kind textKind) (tokenCount int) {
 				tokenCount += c.countTokens(allText)
 			} else {
 				key, _ := c.ReadKey()
-				tokenCount += c.countTokens(classifyField(key))
+				tokenCount += c.countTokens(c.classifyField(key))
 			}
 		}
 		return max(tokenCount, 1) // An image, a sound or a file takes a count that only the model knows.

@@ -160,12 +160,13 @@ func (x *exchange) writeError(scratch *responseScratch, failure *apiError) {
 	if x.hasWorkerError() && gjson.GetBytes(x.Response, "error").IsObject() {
 		body = x.Response
 	}
+	body = x.convertErrorBody(body, failure.status)
 	if x.StreamedBytes > 0 && !x.Attempt.Stream {
 		x.endBody(failure.code)
 		return
 	}
 	if x.hasStartedStream {
-		x.endStream(failure.code, append(append([]byte("data: "), gjson.GetBytes(body, "@ugly").Raw...), "\n\n"...))
+		x.endStream(failure.code, x.formatErrorEvent(body))
 		return
 	}
 	if failure.status < http.StatusInternalServerError {
@@ -247,8 +248,7 @@ func (g *gateway) Finish(request *lifecycle.Request) {
 	case x.Kind != lifecycle.KindExecute:
 		x.writeSuccess(&g.scratch, x.renderStatus())
 	case x.Attempt.Stream:
-		x.startStream(&g.scratch)
-		x.endStream(successLabel, []byte("data: [DONE]\n\n"))
+		x.completeStream()
 	default:
 		x.writeSuccess(&g.scratch, x.Response)
 	}

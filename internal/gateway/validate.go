@@ -33,43 +33,40 @@ const (
 
 var byteOrderMark = []byte("\uFEFF")
 
-// The top-level fields that the gateway or a worker interprets.
+// The top-level fields that the gateway or a worker interprets in every API.
 const (
 	fieldModel = iota
 	fieldStream
-	fieldMaxTokens
-	fieldMaxCompletionTokens
-	fieldCandidateCount
-	fieldChoiceCount
-	fieldMessages
-	fieldPrompt
-	fieldInput
-	fieldStreamOptions
-	fieldPriority
 	fieldServiceTier
 )
 
-var (
-	fieldNames = [...]string{
-		"model",
-		"stream",
-		"max_tokens",
-		"max_completion_tokens",
-		"best_of",
-		"n",
-		"messages",
-		"prompt",
-		"input",
-		"stream_options",
-		"priority",
-		"service_tier",
+// fieldNames continues with those that an API may have. Each has only one valid spelling in a body.
+var fieldNames = [...]string{
+	fieldModel: "model", fieldStream: "stream", fieldServiceTier: "service_tier",
+	"messages", "max_tokens", "max_completion_tokens", "prompt", "input", "n", "best_of", "stream_options", "priority",
+	"max_output_tokens", "system", "instructions",
+}
+
+// apiFields has the indexes in fieldNames of the fields that a protocol.API names. system is -1 without one.
+type apiFields struct {
+	prompt, system  int
+	limits, choices []int
+}
+
+var fieldsByEndpoint = func() (fields [len(protocol.APIs)]apiFields) {
+	findFields := func(names []string) (indexes []int) {
+		for _, name := range names {
+			indexes = append(indexes, findField(name))
+		}
+		return indexes
 	}
-	requiredField = [...]int{
-		protocol.EndpointChatCompletions: fieldMessages,
-		protocol.EndpointCompletions:     fieldPrompt,
-		protocol.EndpointEmbeddings:      fieldInput,
+	for endpoint, api := range protocol.APIs {
+		fields[endpoint] = apiFields{
+			findField(api.PromptField), findField(api.SystemField), findFields(api.LimitFields), findFields(api.ChoiceFields),
+		}
 	}
-)
+	return fields
+}()
 
 // bodySummary is what the gateway reads from a body. Its strings alias the body.
 type bodySummary struct {
@@ -80,8 +77,8 @@ type bodySummary struct {
 	maxInputTokens uint32
 	// isBatch is protocol.Attempt.IsBatch.
 	isBatch bool
-	// prompt is the JSON of the endpoint's required field, and promptCacheKey that of a string, or "".
-	prompt, promptCacheKey string
+	// prompt and system are the JSON of the API's PromptField and SystemField, and promptCacheKey that of a string, or "".
+	prompt, system, promptCacheKey string
 }
 
 // bodyFields has the interpreted fields of a body.
@@ -118,25 +115,27 @@ func summarizeBody(body []byte, endpoint protocol.Endpoint) (summary bodySummary
 		return summary, newInvalidRequest("", "the body must be a JSON object")
 	}
 	var fields bodyFields
-	required := requiredField[endpoint]
-	if failure := fields.read(text, required); failure != nil {
+	api, indexes := endpoint.GetAPI(), &fieldsByEndpoint[endpoint]
+	if failure := fields.read(text, endpoint); failure != nil {
 		return summary, failure
 	}
 	summary.model = gjson.Parse(fields.values[fieldModel]).Str
-	stream, prompt := fields.values[fieldStream], fields.values[required]
+	stream, prompt := fields.values[fieldStream], fields.values[indexes.prompt]
 	summary.stream = stream == "true"
 	summary.prompt, summary.promptCacheKey = prompt, fields.promptCacheKey
+	if indexes.system >= 0 {
+		summary.system = fields.values[indexes.system]
+	}
 	switch isArray := strings.HasPrefix(prompt, "["); {
 	case summary.model == "":
 		return summary, newInvalidRequest("model", `the field "model" must be a non-empty string`)
-	case !isArray && required == fieldMessages:
-		return summary, newInvalidRequest("messages", `the field "messages" must be an array`)
+	case !isArray && !api.AcceptsText:
+		return summary, newInvalidRequest(api.PromptField, "the field %q must be an array", api.PromptField)
 	case !isArray && !strings.HasPrefix(prompt, `"`):
-		name := fieldNames[required]
-		return summary, newInvalidRequest(name, "the field %q must be a string or an array", name)
+		return summary, newInvalidRequest(api.PromptField, "the field %q must be a string or an array", api.PromptField)
 	case !isNull(stream) && stream != "true" && stream != "false":
 		return summary, newInvalidRequest("stream", `the field "stream" must be a boolean`)
-	case summary.stream && endpoint == protocol.EndpointEmbeddings:
+	case summary.stream && !api.Generates():
 		return summary, newInvalidRequest("stream", "embeddings cannot be streamed")
 	}
 	summary.size, failure = fields.measureSize(endpoint)
@@ -144,7 +143,7 @@ func summarizeBody(body []byte, endpoint protocol.Endpoint) (summary bodySummary
 	if tier := fields.values[fieldServiceTier]; tier != "" {
 		summary.size.IsFlex = gjson.Parse(tier).Str == "flex"
 	}
-	if endpoint == protocol.EndpointEmbeddings && failure == nil {
+	if !api.Generates() && failure == nil {
 		summary.maxInputTokens = countMaxInputTokens(prompt)
 		summary.isBatch = countPrompts(prompt) > 1
 	}
@@ -176,24 +175,31 @@ func countMaxInputTokens(input string) uint32 {
 
 func isNull(value string) bool { return value == "" || value == "null" }
 
-// read finds the fields in valid JSON, and counts the tokens of the field promptField and of other text. It refuses
+func isUnset(value string) bool { return value == "null" || value == "false" || value == "[]" }
+
+// read finds the fields in valid JSON, and counts the tokens of the prompt and of other text. It refuses
 // any spelling of a field that two parsers could read differently: a duplicate, an escape sequence or another case.
-func (f *bodyFields) read(text string, promptField int) *apiError {
-	cursor := tokenCursor{Cursor: jsonscan.Cursor{Text: text}}
+func (f *bodyFields) read(text string, endpoint protocol.Endpoint) *apiError {
+	api, indexes := endpoint.GetAPI(), &fieldsByEndpoint[endpoint]
+	cursor := tokenCursor{Cursor: jsonscan.Cursor{Text: text}, hasBlocks: endpoint.IsTranslated()}
 	for cursor.Enter(); cursor.NextItem(); {
 		key, isEscaped := cursor.ReadKey()
 		index := findField(key)
 		cursor.Peek()
 		start := cursor.Offset
 		switch {
-		case index != promptField:
+		case index != indexes.prompt && (index < 0 || index != indexes.system):
 			f.promptTokens += cursor.countTokens(classifyRequestField(key))
-		case index == fieldMessages && cursor.Peek() == '[':
+		case api.HasMessages && cursor.Peek() == '[':
 			tokenCount, earlierReasoningCount := cursor.countMessageTokens()
 			f.promptTokens += tokenCount
 			f.earlierReasoningTokens += earlierReasoningCount
 		default:
 			f.promptTokens += cursor.countTokens(contentText)
+		}
+		if value := text[start:cursor.Offset]; slices.Contains(api.StatefulFields, key) && !isUnset(value) {
+			return newInvalidRequest(strings.Clone(key), "the field %q is not supported: this service keeps no state "+
+				"between requests, so send the whole conversation in %q", key, api.PromptField)
 		}
 		if index < 0 {
 			if key == "prompt_cache_key" && text[start] == '"' && cursor.Offset-start > len(`""`) {
@@ -218,39 +224,48 @@ func findField(key string) int {
 	return slices.Index(fieldNames[:], string(foldKey(&buffer, key)))
 }
 
-// measureSize returns the size without BodyBytes.
-func (f *bodyFields) measureSize(endpoint protocol.Endpoint) (size protocol.RequestSize, failure *apiError) {
-	var counts [fieldChoiceCount + 1]float64
-	for index := fieldMaxTokens; index <= fieldChoiceCount; index++ {
+// findMaxCount returns the largest value of the fields at indexes, or 0.
+func (f *bodyFields) findMaxCount(indexes []int) (maxCount float64, failure *apiError) {
+	for _, index := range indexes {
 		if isNull(f.values[index]) {
 			continue
 		}
 		count, err := strconv.ParseFloat(f.values[index], 64)
 		if err != nil || count < 0 || count > math.MaxInt32 || count != math.Trunc(count) {
 			name := fieldNames[index]
-			return size, newInvalidRequest(name, "the field %q must be an integer from 0 to %d", name, math.MaxInt32)
+			return 0, newInvalidRequest(name, "the field %q must be an integer from 0 to %d", name, math.MaxInt32)
 		}
-		counts[index] = count
+		maxCount = max(maxCount, count)
 	}
-	sequences := 1.0
-	if endpoint != protocol.EndpointEmbeddings {
-		sequences = max(counts[fieldChoiceCount], counts[fieldCandidateCount], 1)
+	return maxCount, nil
+}
+
+// measureSize returns the size without BodyBytes.
+func (f *bodyFields) measureSize(endpoint protocol.Endpoint) (size protocol.RequestSize, failure *apiError) {
+	api, indexes := endpoint.GetAPI(), &fieldsByEndpoint[endpoint]
+	maxTokens, failure := f.findMaxCount(indexes.limits)
+	if failure != nil {
+		return size, failure
 	}
-	promptField := requiredField[endpoint]
-	if promptField != fieldMessages {
-		sequences *= float64(countPrompts(f.values[promptField]))
+	sequences, failure := f.findMaxCount(indexes.choices)
+	if failure != nil {
+		return size, failure
+	}
+	sequences = max(sequences, 1)
+	if !api.HasMessages {
+		sequences *= float64(countPrompts(f.values[indexes.prompt]))
 	}
 	if sequences > maxSequences {
-		return size, newInvalidRequest(fieldNames[promptField],
+		return size, newInvalidRequest(api.PromptField,
 			`the request has %.0f sequences (prompts or inputs, times "n" or "best_of"), expected at most %d`,
 			sequences, maxSequences)
 	}
 	size.PromptTokens = uint32(f.promptTokens)
 	size.EarlierReasoningTokens = uint32(f.earlierReasoningTokens)
 	size.MultibyteTokens = uint32(f.multibyteTokens)
-	size.MaxTokens = uint32(min(max(counts[fieldMaxTokens], counts[fieldMaxCompletionTokens])*sequences, math.MaxUint32))
+	size.MaxTokens = uint32(min(maxTokens*sequences, math.MaxUint32))
 	// Embeddings take one slot. A batch that needed a whole worker could never run beside a contract's reserve.
-	if sequences > 1 && endpoint != protocol.EndpointEmbeddings {
+	if sequences > 1 && api.Generates() {
 		size.Sequences = uint32(sequences)
 	}
 	return size, nil

@@ -57,6 +57,7 @@ func TestBodySummary(t *testing.T) {
 			false,
 			body[len(`{"messages":`):strings.Index(body, ",\r\n")],
 			"",
+			"",
 		},
 		summary,
 	)

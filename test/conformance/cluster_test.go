@@ -43,7 +43,7 @@ func TestMain(m *testing.M) {
 	clitest.RunCommandOrTests(m)
 }
 
-// pool describes a cluster with one worker for each URL.
+// pool describes a cluster with one worker for each URL, or else with one simulated worker.
 type pool struct {
 	urls               []string
 	slots, capacityRPS int
@@ -67,16 +67,18 @@ func startCluster(t *testing.T, p pool) *cluster {
 		"{name: %s, contracts: [{model: %s, floor_rps: %d, deadline_ms: %d}]}%s]",
 		bestEffort, assured, publicModel, p.floorRPS, p.deadline.Milliseconds(), p.otherTenants)
 	require.NoError(t, os.WriteFile(tenantsFile, []byte(tenants), 0o600))
-	arguments := map[string][]string{}
+	arguments := map[string][]string{"worker-1": p.workerFlags}
+	backend := ""
 	for index, url := range p.urls {
+		backend = p.urls[0]
 		_, isShared := sharedCacheURLs.Load(url)
 		arguments[fmt.Sprint("worker-", index+1)] = append(
 			[]string{"--backend", url, "--backend-model", serverModel, fmt.Sprint("--allow-shared-cache=", isShared)},
 			p.workerFlags...)
 	}
 	nodes, err := devcluster.Start(t.Context(), devcluster.Options{
-		Directory: t.TempDir(), TenantsFile: tenantsFile, Guards: 1, Gateways: 1, Workers: len(p.urls),
-		Model: publicModel, Backend: p.urls[0], Slots: p.slots, CapacityRPS: p.capacityRPS, ExtraArguments: arguments,
+		Directory: t.TempDir(), TenantsFile: tenantsFile, Guards: 1, Gateways: 1, Workers: max(len(p.urls), 1),
+		Model: publicModel, Backend: backend, Slots: p.slots, CapacityRPS: p.capacityRPS, ExtraArguments: arguments,
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, nodes.Stop()) })

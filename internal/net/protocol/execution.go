@@ -107,19 +107,6 @@ func (a *Assignment) Code(c *codec.Coder) {
 	codec.Duration(c, &a.Timeout)
 }
 
-// Endpoint is the tenant API path of a request.
-type Endpoint uint8
-
-// The endpoints.
-const (
-	EndpointChatCompletions Endpoint = iota
-	EndpointCompletions
-	EndpointEmbeddings
-)
-
-// EndpointPaths maps each Endpoint to its path.
-var EndpointPaths = [...]string{"/v1/chat/completions", "/v1/completions", "/v1/embeddings"}
-
 // TraceContext holds a request's valid W3C traceparent and tracestate headers. State is empty without Parent.
 type TraceContext struct{ Parent, State string }
 

@@ -81,7 +81,7 @@ const (
 )
 
 // Chunk (worker to gateway) is a range of an output. A stream consists of server-sent
-// events without the final [DONE], which the gateway writes once the outcome is committed.
+// events without its API.StreamEnd, which the gateway writes once the outcome is committed.
 type Chunk struct {
 	Handle uint64
 	Kind   ChunkKind

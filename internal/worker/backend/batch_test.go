@@ -21,7 +21,7 @@ func TestLlamaServerGivesTheSameEmbeddingsInParts(t *testing.T) {
 	t.Parallel()
 	config, _ := startLlamaServer(t, "--embeddings", "--pooling", "mean")
 	f := startFixture(t, config, 2, time.Second)
-	request := message{path: protocol.EndpointPaths[protocol.EndpointEmbeddings], body: []byte(batchRequest)}
+	request := message{path: protocol.EndpointEmbeddings.GetAPI().Path, body: []byte(batchRequest)}
 	expected, err := f.backend.client.fetchReply(t.Context(), request, time.Minute)
 	require.NoError(t, err)
 	actual, _ := f.waitForResult(f.submitRequest(protocol.EndpointEmbeddings, batchRequest))

@@ -47,13 +47,10 @@ func (o *jsonObject) checkFatalInputs(p *profile, endpoint protocol.Endpoint) er
 	if !p.usesLlamaCppServer() {
 		return nil
 	}
-	promptField := "prompt"
-	if endpoint == protocol.EndpointEmbeddings {
-		promptField = "input"
-	}
-	if endpoint != protocol.EndpointChatCompletions && p.hasEmptyPrompt(gjson.Parse(o.getField(promptField)), 2) {
+	api := endpoint.GetAPI()
+	if !api.HasMessages && p.hasEmptyPrompt(gjson.Parse(o.getField(api.PromptField)), 2) {
 		// Without a token it aborts, or reports the counts of the slot's previous request.
-		return fmt.Errorf("the field %q has an empty prompt, which the model server cannot process", promptField)
+		return fmt.Errorf("the field %q has an empty prompt, which the model server cannot process", api.PromptField)
 	}
 	mode := gjson.Parse(o.getField("mirostat"))
 	if mode.Type != gjson.Null && (mode.Type != gjson.Number || !slices.Contains([]float64{0, 1, 2}, mode.Num)) {

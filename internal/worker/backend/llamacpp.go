@@ -12,6 +12,9 @@ import (
 // can be those of the slot's previous request, so no tenant receives them.
 func (r *relay) handlePromptProgress(scratch *eventScratch) {
 	r.backend.driver.Update(func(now protocol.Time, _ *core.Host) { r.backend.recordPart(now, r.call) })
+	if r.request.translator != nil {
+		return
+	}
 	isHidden := r.request.hidesPromptProgress
 	if isHidden {
 		choice := scratch.document.choices.Get("0")

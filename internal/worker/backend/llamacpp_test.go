@@ -171,7 +171,7 @@ func TestUnaryResponseOfLlamaServerIsItsOwnWithTheUsageOfAllChoices(t *testing.T
 		`{"prompt":"hello","max_tokens":8}`:                                  protocol.EndpointCompletions,
 		`{"prompt":["hello","there"],"max_tokens":8}`:                        protocol.EndpointCompletions,
 	} {
-		request := message{path: protocol.EndpointPaths[endpoint], body: []byte(body)}
+		request := message{path: endpoint.GetAPI().Path, body: []byte(body)}
 		expected, err := f.backend.client.fetchReply(t.Context(), request, time.Minute)
 		require.NoError(t, err)
 		actual, _ := f.waitForResult(f.submitRequest(endpoint, body))

@@ -64,7 +64,7 @@ func TestOllamaPromptEstimateIsALowerBound(t *testing.T) {
 		request := &rewrittenRequest{
 			profile: &profile{progress: progressOllama, contextTokens: test.contextTokens},
 			message: message{
-				path: protocol.EndpointPaths[protocol.EndpointChatCompletions],
+				path: protocol.EndpointChatCompletions.GetAPI().Path,
 				body: []byte(`{"messages":[{"role":"user","content":[` + test.parts + `]}]}`),
 			},
 		}

@@ -120,7 +120,7 @@ func TestPromptEstimateOmitsWhatTheServerMayNotRead(t *testing.T) {
 		{0, `"messages":[{"role":"user","content":"and then"}],"prompt":"` + words + `"`},
 	} {
 		request := &rewrittenRequest{profile: &profile{contextTokens: test.contextTokens}, message: message{
-			path: protocol.EndpointPaths[protocol.EndpointChatCompletions], body: []byte("{" + test.fields + "}"),
+			path: protocol.EndpointChatCompletions.GetAPI().Path, body: []byte("{" + test.fields + "}"),
 		}}
 		assert.EqualValues(t, 2, estimatePromptTokens(request), "%.60s", test.fields)
 	}
@@ -158,8 +158,8 @@ func TestTokenIDsAreCountedWithoutMemory(t *testing.T) {
 	const tokenCount = 500_000
 	list := "[" + strings.Repeat("1,", tokenCount-1) + "1]"
 	for _, prompt := range []string{list, "[" + list + "]"} {
-		request := &rewrittenRequest{profile: new(profile), message: message{
-			path: protocol.EndpointPaths[protocol.EndpointCompletions], body: []byte(`{"echo":true,"prompt":` + prompt + `}`),
+		request := &rewrittenRequest{profile: new(profile), endpoint: protocol.EndpointCompletions, message: message{
+			body: []byte(`{"echo":true,"prompt":` + prompt + `}`),
 		}}
 		byteCount := measureAllocatedBytes(func() { assert.EqualValues(t, tokenCount, estimateEchoTokens(request)) })
 		assert.Less(t, byteCount, 4*len(prompt))

@@ -161,7 +161,7 @@ func (b *Backend) learnServer(ctx context.Context) error {
 		cancelDelay = "never"
 	}
 	b.logger.Info("learned the backend",
-		"probe_path", protocol.EndpointPaths[p.endpoint], "probe_time", p.probeTime.String(),
+		"probe_path", p.endpoint.GetAPI().Path, "probe_time", p.probeTime.String(),
 		"limit_field", p.getLimitField(p.endpoint), "accepts_priority", p.acceptsPriority,
 		"accepts_cache_salt", p.acceptsCacheSalt,
 		"counts_each_event", p.hasEventUsage || p.isLlamaCpp, "shows_progress", p.progress != progressNone,

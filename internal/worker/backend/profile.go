@@ -91,13 +91,10 @@ var probeHeader = httpclient.AppendHeader(nil, "Floorguard-Probe", "1")
 type probeFields map[string]any
 
 func (f probeFields) setPrompt(endpoint protocol.Endpoint, prompt string) {
-	switch endpoint {
-	case protocol.EndpointChatCompletions:
-		f["messages"] = []probeFields{{"role": "user", "content": prompt}}
-	case protocol.EndpointCompletions:
-		f["prompt"] = prompt
-	case protocol.EndpointEmbeddings:
-		f["input"] = prompt
+	if api := endpoint.GetAPI(); api.HasMessages {
+		f[api.PromptField] = []probeFields{{"role": "user", "content": prompt}}
+	} else {
+		f[api.PromptField] = prompt
 	}
 }
 
@@ -114,7 +111,7 @@ func (b *Backend) buildProbe(p *profile, maxTokens int, extra probeFields) messa
 	maps.Copy(fields, extra)
 	body, _ := encodeJSON(fields) // Strings, numbers and booleans always encode.
 	probe := message{
-		path:     protocol.EndpointPaths[p.endpoint],
+		path:     p.endpoint.GetAPI().Path,
 		body:     body,
 		header:   probeHeader,
 		isStream: fields["stream"] == true,

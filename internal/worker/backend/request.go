@@ -9,15 +9,19 @@ import (
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/worker/backend/httpclient"
+	"github.com/floorguard/floorguard/internal/worker/translation"
 )
 
 // rewrittenRequest is a tenant's request as the model server receives it.
 type rewrittenRequest struct {
 	message
-	profile *profile
-	size    protocol.RequestSize
-	user    string
-	model   protocol.ModelNames
+	// endpoint is that of the model server. translator is nil if it is also the tenant's.
+	endpoint   protocol.Endpoint
+	translator *translation.Translator
+	profile    *profile
+	size       protocol.RequestSize
+	user       string
+	model      protocol.ModelNames
 	// responseModelJSON, unless empty, replaces the model in the response.
 	responseModelJSON string
 	// validator is nil unless the output must be checked against a schema. Only the relay changes it.
@@ -40,12 +44,18 @@ type rewrittenRequest struct {
 // It removes duplicate and escaped spellings of a key. The result does not refer to body.
 func (b *Backend) rewriteRequest(p *profile, c *call, body []byte) (request rewrittenRequest, err error) {
 	job := c.job
+	body, translator, err := b.translateRequest(p, c, body)
+	if err != nil {
+		return request, err
+	}
 	fields, err := b.parseRequest(body)
 	if err != nil {
 		return request, err
 	}
 	request = rewrittenRequest{
-		message:          message{path: protocol.EndpointPaths[job.Endpoint], header: buildTraceHeader(job.Trace)},
+		message:          message{path: job.Endpoint.GetAPI().Path, header: buildTraceHeader(job.Trace)},
+		endpoint:         job.Endpoint,
+		translator:       translator,
 		profile:          p,
 		size:             job.Size,
 		user:             strings.Clone(gjson.Parse(fields.getField("user")).Str),
@@ -68,7 +78,7 @@ func (b *Backend) rewriteRequest(p *profile, c *call, body []byte) (request rewr
 	fields.deleteFields("priority", "stream", "stream_options")
 	b.separateCache(&fields, p, job.Tenant)
 	b.setModel(&request, &fields, job.Model)
-	if job.Endpoint != protocol.EndpointEmbeddings {
+	if job.Endpoint.GetAPI().Generates() {
 		limitField := p.getLimitField(job.Endpoint)
 		fields.moveTokenLimit(limitField)
 		if job.Size.MaxTokens != 0 {
@@ -76,8 +86,7 @@ func (b *Backend) rewriteRequest(p *profile, c *call, body []byte) (request rewr
 		}
 		request.isStream = job.Stream
 		request.ignoresClose = p.isLlamaCpp && !request.isStream
-	}
-	if job.Endpoint == protocol.EndpointEmbeddings {
+	} else {
 		// Each finishes the inputs that it has started.
 		request.ignoresClose = p.usesLlamaCppServer() || p.progress == progressOllama
 	}

@@ -39,7 +39,7 @@ func (p *profile) needsSchemaValidation() bool {
 
 // mayHaveSchema is true of each body with a schema, in any spelling of its field.
 func mayHaveSchema(body []byte) bool {
-	for _, text := range []string{`"response_format"`, `"json_schema"`, `"tools"`, `\u00`} {
+	for _, text := range []string{`"response_format"`, `"json_`, `"tools"`, `\u00`} {
 		if bytes.Contains(body, []byte(text)) {
 			return true
 		}

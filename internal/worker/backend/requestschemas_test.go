@@ -90,7 +90,7 @@ func TestToolPatternAddsNoPromptTokens(t *testing.T) {
 	t.Parallel()
 	f := startToolCallFixture(t)
 	body := strings.Replace(formatToolChat(`^\S+@\S+\.\S+$`), `"max_tokens":100`, `"max_tokens":1`, 1)
-	request := message{path: protocol.EndpointPaths[protocol.EndpointChatCompletions], body: []byte(body)}
+	request := message{path: protocol.EndpointChatCompletions.GetAPI().Path, body: []byte(body)}
 	direct, err := f.backend.client.fetchReply(t.Context(), request, time.Minute)
 	require.NoError(t, err)
 	result, _ := f.runChat(body)

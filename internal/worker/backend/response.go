@@ -152,13 +152,19 @@ func (r *relay) buildCompletion(err error) (completion core.Completion) {
 	if err != nil && completion.BackendStatus == 0 && !errors.Is(err, net.ErrClosed) {
 		b.logger.Warn("backend request failed", "ticket", string(job.Ticket.AppendText(nil, job.Shard)), "error", err)
 	}
-	completion.Tokens = r.counter.getTokens()
-	if !r.counter.hasPromptCount && r.getPromptEstimate != nil {
-		completion.Tokens.Prompt = min(r.getPromptEstimate(), job.Size.GetMinPromptTokens())
-	} else if !r.counter.hasPromptCount {
-		completion.Tokens.Prompt = min(estimatePromptTokens(r.request), job.Size.GetMinPromptTokens())
-	}
+	completion.Tokens = r.getBilledTokens()
 	return completion
+}
+
+// getBilledTokens estimates the prompt if the server has not counted it.
+func (r *relay) getBilledTokens() core.Tokens {
+	tokens, size := r.counter.getTokens(), &r.call.job.Size
+	if !r.counter.hasPromptCount && r.getPromptEstimate != nil {
+		tokens.Prompt = min(r.getPromptEstimate(), size.GetMinPromptTokens())
+	} else if !r.counter.hasPromptCount {
+		tokens.Prompt = min(estimatePromptTokens(r.request), size.GetMinPromptTokens())
+	}
+	return tokens
 }
 
 func (r *relay) finishUnary() error {
@@ -177,7 +183,7 @@ func (r *relay) finishUnary() error {
 	if err := r.counter.checkFinished(); err != nil {
 		return err
 	}
-	if r.request.path == protocol.EndpointPaths[protocol.EndpointEmbeddings] {
+	if !r.request.endpoint.GetAPI().Generates() {
 		if err := checkEmbeddings(d.data, countInputs(gjson.Get(aliasString(r.request.body), "input"))); err != nil {
 			return err
 		}
@@ -187,6 +193,9 @@ func (r *relay) finishUnary() error {
 	}
 	if err := r.request.validator.validateChoices(r.call, d.choices); err != nil {
 		return err
+	}
+	if r.request.translator != nil {
+		return r.translateResponse(&d)
 	}
 	received := r.body
 	switch model := r.request.responseModelJSON; {
@@ -210,7 +219,9 @@ func (r *relay) finishStream() error {
 	if err := r.request.validator.validateChoices(r.call, gjson.Result{}); err != nil {
 		return err
 	}
-	if len(r.usageEvent) > 0 && !r.request.hidesUsage {
+	if r.request.translator != nil {
+		r.emitTranslatedEnd()
+	} else if len(r.usageEvent) > 0 && !r.request.hidesUsage {
 		r.emitEvent(r.usageEvent, false)
 	}
 	return nil
@@ -250,6 +261,11 @@ func (r *relay) handleEvent(data []byte) error {
 		return err
 	}
 	r.request.validator.addChoices(d.choices)
+	// The event of a special token has no text, but shows that the server still generates.
+	isTextlessToken := r.firstToken != 0 && summary.choiceCount > 0 && r.counter.unfinishedCount > 0
+	if r.request.translator != nil {
+		return r.emitTranslatedEvent(scratch, summary.hasContent || isTextlessToken)
+	}
 	if !summary.hasContent && r.isRepeatedRole(d) {
 		return nil
 	}
@@ -267,8 +283,6 @@ func (r *relay) handleEvent(data []byte) error {
 		r.usageEvent = append(r.usageEvent[:0], scratch.edited...)
 		return nil
 	}
-	// The event of a special token has no text, but shows that the server still generates.
-	isTextlessToken := r.firstToken != 0 && summary.choiceCount > 0 && r.counter.unfinishedCount > 0
 	r.emitEvent(scratch.edited, summary.hasContent || isTextlessToken)
 	return nil
 }

@@ -79,7 +79,7 @@ func fetchDraftedLogprobs(f *fixture, endpoint protocol.Endpoint, fields string)
 	prompt := `"b` + strings.Repeat("a", 100) + `b"`
 	body := `{"messages":[{"role":"user","content":` + prompt + `}],"prompt":` + prompt +
 		`,"max_tokens":50,"logit_bias":{"259":50},"cache_prompt":false,` + fields + `}`
-	request := message{path: protocol.EndpointPaths[endpoint], body: []byte(body)}
+	request := message{path: endpoint.GetAPI().Path, body: []byte(body)}
 	direct, err := f.backend.client.fetchReply(f.t.Context(), request, time.Minute)
 	require.NoError(f.t, err)
 	require.Positive(f.t, gjson.GetBytes(direct.body, "timings.draft_n").Int())

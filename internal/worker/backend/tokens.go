@@ -119,7 +119,7 @@ func (t *tokenCounter) getTokens() core.Tokens {
 // checkFinished fails if a choice has no finish_reason, which is how Ollama reports an aborted generation.
 // It also fails if a generation has no choice.
 func (t *tokenCounter) checkFinished() error {
-	if !t.hasChoice && t.request.path != protocol.EndpointPaths[protocol.EndpointEmbeddings] {
+	if !t.hasChoice && t.request.endpoint.GetAPI().Generates() {
 		return errors.New("the server ended its response without a choice")
 	}
 	if t.unfinishedCount > 0 {
@@ -319,7 +319,7 @@ func estimateTextTokens(text string) (count int64) {
 
 // estimateEchoTokens returns the estimate for all prompts if each choice begins with its prompt, and otherwise 0.
 func estimateEchoTokens(request *rewrittenRequest) int64 {
-	if request.path != protocol.EndpointPaths[protocol.EndpointCompletions] ||
+	if request.endpoint != protocol.EndpointCompletions ||
 		!gjson.GetBytes(request.body, "echo").Bool() {
 		return 0
 	}
@@ -329,14 +329,13 @@ func estimateEchoTokens(request *rewrittenRequest) int64 {
 // estimatePromptTokens returns a lower bound of the tokens of a request's prompts.
 func estimatePromptTokens(request *rewrittenRequest) uint32 {
 	var count int64
-	body := aliasString(request.body)
+	prompt := gjson.Get(aliasString(request.body), request.endpoint.GetAPI().PromptField)
 	contextTokens := request.profile.contextTokens
 	if request.profile.progress == progressOllama {
 		contextTokens = max(contextTokens, minOllamaContextTokens)
 	}
-	switch request.path {
-	case protocol.EndpointPaths[protocol.EndpointChatCompletions]:
-		for _, message := range gjson.Get(body, "messages").ForEach {
+	if request.endpoint.GetAPI().HasMessages {
+		for _, message := range prompt.ForEach {
 			content := message.Get("content")
 			if contextTokens > 0 {
 				// Ollama makes a message of each content part, drops those that do not fit, and always keeps the last.
@@ -348,10 +347,8 @@ func estimatePromptTokens(request *rewrittenRequest) uint32 {
 				count += estimateContentTokens(content, true)
 			}
 		}
-	case protocol.EndpointPaths[protocol.EndpointCompletions]:
-		count = estimateContentTokens(gjson.Get(body, "prompt"), true)
-	default:
-		count = estimateContentTokens(gjson.Get(body, "input"), true)
+	} else {
+		count = estimateContentTokens(prompt, true)
 	}
 	if contextTokens > 0 {
 		// Ollama truncates a longer prompt, to no less than half of its context.

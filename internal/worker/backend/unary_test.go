@@ -26,7 +26,7 @@ func TestPreemptibleUnaryResponseOfLlamaCppKeepsItsEnd(t *testing.T) {
 	} {
 		for maxTokens := 1; maxTokens <= 5; maxTokens++ {
 			body := fmt.Sprintf(`{%s,"grammar":"root ::= \"xabc\"","max_tokens":%d}`, fields, maxTokens)
-			request := message{path: protocol.EndpointPaths[protocol.EndpointCompletions], body: []byte(body)}
+			request := message{path: protocol.EndpointCompletions.GetAPI().Path, body: []byte(body)}
 			expected, err := f.backend.client.fetchReply(t.Context(), request, time.Minute)
 			require.NoError(t, err)
 			actual, _ := f.waitForResult(f.submitRequest(protocol.EndpointCompletions, body))
@@ -71,7 +71,7 @@ func TestPreemptibleUnaryChatOfLlamaCppFailsOnInvalidUTF8(t *testing.T) {
 	config, _ := startLlamaServer(t)
 	f := startFixture(t, config, 2, time.Second)
 	const body = llamaChat + `"max_tokens":3,"logit_bias":{"229":100}}` // Token 229 is a lead byte.
-	request := message{path: protocol.EndpointPaths[protocol.EndpointChatCompletions], body: []byte(body)}
+	request := message{path: protocol.EndpointChatCompletions.GetAPI().Path, body: []byte(body)}
 	expected, err := f.backend.client.fetchReply(t.Context(), request, time.Minute)
 	require.NoError(t, err)
 	require.Equal(t, http.StatusInternalServerError, expected.status)
@@ -88,7 +88,7 @@ func TestPreemptibleUnaryChatWithToolsKeepsItsLogprobs(t *testing.T) {
 		`"logit_bias":{"123":100,"63":50},"frequency_penalty":80,"repeat_last_n":1,` + // The output is "x<x".
 		`"tools":[{"type":"function","function":{"name":"f","parameters":{"type":"object"}}}]}`
 	const countPath = "choices.0.logprobs.content.#"
-	request := message{path: protocol.EndpointPaths[protocol.EndpointChatCompletions], body: []byte(body)}
+	request := message{path: protocol.EndpointChatCompletions.GetAPI().Path, body: []byte(body)}
 	expected, err := f.backend.client.fetchReply(t.Context(), request, time.Minute)
 	require.NoError(t, err)
 	require.EqualValues(t, 3, gjson.GetBytes(expected.body, countPath).Int(), "%s", expected.body)

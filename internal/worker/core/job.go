@@ -34,11 +34,12 @@ type Job struct {
 	Ticket     protocol.DecisionID
 	Tenant     protocol.TenantID
 	Assignment protocol.Assignment
-	Endpoint   protocol.Endpoint
-	Stream     bool
-	Size       protocol.RequestSize
-	Trace      protocol.TraceContext
-	Model      protocol.ModelNames
+	// Endpoint is that of the model server, and TenantEndpoint that of the body and the output.
+	Endpoint, TenantEndpoint protocol.Endpoint
+	Stream                   bool
+	Size                     protocol.RequestSize
+	Trace                    protocol.TraceContext
+	Model                    protocol.ModelNames
 	// SlotCount is one slot for each sequence, up to the worker's Slots and Assignment.MaxSlots.
 	// An exclusive job takes all slots.
 	SlotCount int
@@ -101,7 +102,7 @@ func (j *Job) acceptsClients() bool { return j.phase == phaseRunning || j.phase 
 
 // RunsToItsEnd reports whether the job is a unary generation that its worker cannot cancel.
 func (j *Job) RunsToItsEnd() bool {
-	return j.Worker.UnaryTokenTime != 0 && !j.Stream && j.Endpoint != protocol.EndpointEmbeddings
+	return j.Worker.UnaryTokenTime != 0 && !j.Stream && j.Endpoint.GetAPI().Generates()
 }
 
 func (j *Job) isPreemptible() bool { return j.isPreparing || !j.RunsToItsEnd() }
@@ -144,7 +145,7 @@ func (h *Host) newJob(now protocol.Time, worker *Worker, dispatch *protocol.Disp
 	job.Tenant = dispatch.Tenant
 	job.window = dispatch.Window
 	job.Assignment = dispatch.Assignment
-	job.Endpoint = dispatch.Endpoint
+	job.Endpoint, job.TenantEndpoint = dispatch.Endpoint.GetAPI().ServerEndpoint, dispatch.Endpoint
 	job.Stream = dispatch.Stream
 	job.reportsOutcome = dispatch.ReportsOutcome && (dispatch.IsGatewaySlow || h.openJobs >= h.limits.MinReportingJobs)
 	job.isKeyless = dispatch.IsKeyless

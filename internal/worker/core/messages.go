@@ -68,7 +68,7 @@ func (h *Host) acceptsJob(now protocol.Time, worker *Worker, dispatch *protocol.
 
 func isRunnable(dispatch *protocol.Dispatch) bool {
 	return dispatch.Assignment.Timeout > 0 && int(dispatch.Assignment.Priority) < priorityCount &&
-		int(dispatch.Endpoint) < len(protocol.EndpointPaths)
+		int(dispatch.Endpoint) < len(protocol.APIs)
 }
 
 func (h *Host) attachJob(target attachment, job *Job, dispatch *protocol.Dispatch) {

@@ -87,6 +87,9 @@ func (e *execution) appendChoice(buffer []byte, index, from, to int) []byte {
 // appendEvents appends one event for each token in [from, e.generated) of each
 // choice and, at the end, the usage event if the request asked for it.
 func (e *execution) appendEvents(buffer []byte, from int) []byte {
+	if e.translator != nil {
+		return e.appendTranslatedEvents(buffer, from)
+	}
 	for token := from; token < e.generated; token++ {
 		for index := range e.choices {
 			buffer = e.appendChoice(e.appendHeader(append(buffer, "data: "...)), index, token, token+1)
@@ -101,6 +104,9 @@ func (e *execution) appendEvents(buffer []byte, from int) []byte {
 
 // appendBody appends the response of a unary request.
 func (e *execution) appendBody(buffer []byte) []byte {
+	if e.translator != nil {
+		return e.appendTranslatedBody(buffer)
+	}
 	embeddings := e.job.Endpoint == protocol.EndpointEmbeddings
 	if embeddings {
 		buffer = append(append(buffer, `{"id":"`...), e.id...)

@@ -13,6 +13,7 @@ import (
 	"github.com/floorguard/floorguard/internal/worker/core"
 	"github.com/floorguard/floorguard/internal/worker/executionlog"
 	"github.com/floorguard/floorguard/internal/worker/timerheap"
+	"github.com/floorguard/floorguard/internal/worker/translation"
 )
 
 // maxAdvanceBytes is the output after which Advance returns. Its caller sends no heartbeat during the call.
@@ -60,6 +61,8 @@ type execution struct {
 	id     []byte
 	timer  timerheap.Timer[execution]
 	batch  *batchState // nil without Config.Batching
+	// translator is nil if the tenant's API is the server's.
+	translator *translation.Translator
 
 	start, decodeStart, end protocol.Time
 	firstToken              time.Duration
@@ -163,7 +166,11 @@ func (d *device) Start(now protocol.Time, job *core.Job, body []byte) {
 func (d *device) beginExecution(now protocol.Time, job *core.Job, body []byte) (e *execution, fields bodyFields) {
 	s := d.simulator
 	e = s.newExecution(d, job)
-	e.request, fields = parseRequest(job, body)
+	if job.TenantEndpoint.IsTranslated() {
+		fields = e.parseTranslatedRequest(now, body)
+	} else {
+		e.request, fields = parseRequest(job, body)
+	}
 	e.promptTokens = max(job.Size.PromptTokens, 1)
 	e.start, e.decodeStart, e.end = now, now, now
 	d.running += job.SlotCount

@@ -1,0 +1,345 @@
+// Package translation serves OpenAI's Responses API and Anthropic's Messages API with a model server's chat
+// completions. The servers' own versions of those APIs bypass cache isolation, the checks of schemas, and the token
+// counts of a stopped stream (journal/responses-and-messages.md).
+package translation
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"unsafe"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+// maxQuotedRunes limits the text of a request that an error repeats.
+const maxQuotedRunes = 100
+
+var (
+	// copiedFields mean the same in a chat. None changes the size that the gateway has counted, or the response's form.
+	copiedFields = strings.Fields(`stream user metadata temperature top_p top_k min_p seed stop frequency_penalty
+		presence_penalty repetition_penalty repeat_penalty min_tokens ignore_eos parallel_tool_calls chat_template_kwargs
+		cache_salt`)
+	// droppedFields change no output of a stateless server.
+	droppedFields = strings.Fields(`store service_tier priority safety_identifier prompt_cache_key prompt_cache_retention
+		prompt_cache_options client_metadata max_tool_calls stream_options cache_control`)
+)
+
+// FieldError refuses one field of a request.
+type FieldError struct{ Name, Problem string }
+
+func (e *FieldError) Error() string { return fmt.Sprintf("the field %q %s", e.Name, e.Problem) }
+
+// dialect is one API's side of a translation.
+type dialect interface {
+	// readField adds a top-level field, other than the prompt, to the chat. It returns false for an unknown one.
+	readField(chat *chatRequest, name string, value gjson.Result) bool
+	// recordField copies a top-level field if the response repeats it.
+	recordField(name string, value gjson.Result)
+	// readPrompt adds the conversation.
+	readPrompt(chat *chatRequest, prompt gjson.Result)
+	encoder
+}
+
+// chatRequest builds the body of a chat completion. It refers to the translated body.
+type chatRequest struct {
+	fields   []chatField
+	messages []chatMessage
+	// err is the first refusal. field is the top-level field that is being read.
+	err   error
+	field string
+}
+
+// chatField has a name, and the JSON of its value.
+type chatField struct{ name, value string }
+
+type chatMessage struct {
+	role  string
+	parts []chatPart
+	// reasoning has the contents of JSON strings. toolCallID and each of toolCalls are JSON.
+	reasoning, toolCalls []string
+	toolCallID           string
+}
+
+// chatPart has the JSON string of a text or of an image's URL.
+type chatPart struct{ text, imageURL string }
+
+// TranslateRequest returns the chat completion for body, a valid JSON object, and the Translator of its output.
+// Neither refers to body. extraFields are copied, like copiedFields. An error is a *FieldError.
+func TranslateRequest(endpoint protocol.Endpoint, body []byte, extraFields []string) ([]byte, *Translator, error) {
+	t, api := &Translator{modelJSON: `""`}, endpoint.GetAPI()
+	var source dialect = messagesDialect{t}
+	if endpoint == protocol.EndpointResponses {
+		source = newResponsesDialect(t)
+	}
+	t.encoder = source
+	var chat chatRequest
+	var prompt, system gjson.Result
+	for key, value := range gjson.Parse(unsafe.String(unsafe.SliceData(body), len(body))).ForEach {
+		if value.Type == gjson.Null {
+			continue
+		}
+		chat.field = key.Str
+		switch name := key.Str; {
+		case name == "model":
+			t.modelJSON = strings.Clone(chat.requireString(value, "@this"))
+			chat.setField(name, t.modelJSON)
+		case name == api.PromptField:
+			prompt = value
+		case name == api.SystemField:
+			system = value
+		case slices.Contains(api.LimitFields, name):
+			chat.setField("max_tokens", value.Raw)
+		case slices.Contains(api.StatefulFields, name) && (value.Type == gjson.False || value.Raw == "[]"):
+		case source.readField(&chat, name, value), slices.Contains(droppedFields, name):
+		case slices.Contains(copiedFields, name), slices.Contains(extraFields, name):
+			chat.setField(name, value.Raw)
+		default:
+			chat.refuse("is not supported in %s", api.Path)
+		}
+		if source.recordField(key.Str, value); chat.err != nil {
+			return nil, nil, chat.err
+		}
+	}
+	if chat.field = api.SystemField; system.Exists() && system.Raw != `""` && system.Raw != "[]" {
+		chat.addContent("system", system, nil)
+	}
+	chat.field = api.PromptField
+	if source.readPrompt(&chat, prompt); len(chat.messages) == 0 {
+		chat.refuse("must have a message")
+	}
+	if chat.err != nil {
+		return nil, nil, chat.err
+	}
+	t.prefill = chat.getPrefill()
+	return chat.encodeBody(len(body)), t, nil
+}
+
+// refuse records an error about the current field.
+func (c *chatRequest) refuse(format string, arguments ...any) {
+	if c.err == nil {
+		c.err = &FieldError{fmt.Sprintf("%.*s", maxQuotedRunes, c.field), fmt.Sprintf(format, arguments...)}
+	}
+}
+
+// refuseType takes a block, an item or a tool.
+func (c *chatRequest) refuseType(value gjson.Result, expected string) {
+	c.refuse("has the unsupported type %.*q, expected %s", maxQuotedRunes, value.Get("type").Str, expected)
+}
+
+// requireString returns the JSON of the member at path.
+func (c *chatRequest) requireString(object gjson.Result, path string) string {
+	value := object.Get(path)
+	if value.Type != gjson.String {
+		c.refuse("has an element of the type %.*q without the string %q", maxQuotedRunes, object.Get("type").Str, path)
+		return `""`
+	}
+	return value.Raw
+}
+
+// requireArray returns an iterator over the elements of value.
+func (c *chatRequest) requireArray(value gjson.Result) func(func(_, element gjson.Result) bool) {
+	if !value.IsArray() {
+		c.refuse("has %.*s, expected an array", maxQuotedRunes, value.Raw)
+		value = gjson.Result{}
+	}
+	return value.ForEach
+}
+
+// readRole returns the chat's role for a message.
+func (c *chatRequest) readRole(message gjson.Result) string {
+	switch role := message.Get("role").Str; role {
+	case "user", "assistant", "system":
+		return role
+	case "developer":
+		return "system"
+	default:
+		c.refuse(`has a message with the role %.*q, expected "user", "assistant", "system" or "developer"`,
+			maxQuotedRunes, role)
+		return "user"
+	}
+}
+
+func (c *chatRequest) hasField(name string) bool {
+	return slices.ContainsFunc(c.fields, func(field chatField) bool { return field.name == name })
+}
+
+// setField replaces an earlier value. It ignores an absent or null one.
+func (c *chatRequest) setField(name, value string) {
+	if value != "" && value != "null" {
+		c.fields = slices.DeleteFunc(c.fields, func(field chatField) bool { return field.name == name })
+		c.fields = append(c.fields, chatField{name, value})
+	}
+}
+
+// getMessage returns the last message, after adding one unless that has role. Chat templates expect roles to alternate.
+func (c *chatRequest) getMessage(role string) *chatMessage {
+	if len(c.messages) == 0 || c.messages[len(c.messages)-1].role != role {
+		c.messages = append(c.messages, chatMessage{role: role})
+	}
+	return &c.messages[len(c.messages)-1]
+}
+
+func (c *chatRequest) addPart(role string, part chatPart) {
+	message := c.getMessage(role)
+	message.parts = append(message.parts, part)
+}
+
+// addContent takes a string or an array of blocks. addBlock, unless nil, gets the blocks other than text.
+func (c *chatRequest) addContent(role string, content gjson.Result, addBlock func(role string, block gjson.Result)) {
+	if content.Type == gjson.String {
+		c.addPart(role, chatPart{text: content.Raw})
+		return
+	}
+	for _, block := range c.requireArray(content) {
+		switch blockType := block.Get("type").Str; {
+		case blockType == "text", blockType == "input_text", blockType == "output_text":
+			c.addPart(role, chatPart{text: c.requireString(block, "text")})
+		case addBlock == nil:
+			c.refuseType(block, "text")
+		default:
+			addBlock(role, block)
+		}
+	}
+}
+
+// addReasoning takes a JSON string.
+func (c *chatRequest) addReasoning(text string) {
+	message := c.getMessage("assistant")
+	message.reasoning = append(message.reasoning, text[1:len(text)-1])
+}
+
+// addToolCall takes JSON strings.
+func (c *chatRequest) addToolCall(id, name, arguments string) {
+	message := c.getMessage("assistant")
+	message.toolCalls = append(message.toolCalls,
+		`{"id":`+id+`,"type":"function","function":{"name":`+name+`,"arguments":`+arguments+`}}`)
+}
+
+// addToolResult takes the JSON string of a call's ID. content may be absent.
+func (c *chatRequest) addToolResult(id string, content gjson.Result, addBlock func(string, gjson.Result)) {
+	c.messages = append(c.messages, chatMessage{role: "tool", toolCallID: id})
+	if content.Type != gjson.Null {
+		c.addContent("tool", content, addBlock)
+	}
+}
+
+// setTools takes tools of the type toolType, which may be implicit. A server would run any other itself.
+func (c *chatRequest) setTools(tools gjson.Result, toolType, schemaField string) {
+	var encoded []string
+	for _, tool := range c.requireArray(tools) {
+		if stated := tool.Get("type"); stated.Type != gjson.Null && stated.Str != toolType {
+			c.refuseType(tool, fmt.Sprintf("%q: only tools that the client runs are supported", toolType))
+		}
+		encoded = append(encoded, `{"type":"function","function":{"name":`+c.requireString(tool, "name")+
+			formatMember("description", tool.Get("description"))+formatMember("parameters", tool.Get(schemaField))+
+			formatMember("strict", tool.Get("strict"))+"}}")
+	}
+	if len(encoded) > 0 {
+		c.setField("tools", "["+strings.Join(encoded, ",")+"]")
+	}
+}
+
+func (c *chatRequest) setNamedToolChoice(choice gjson.Result) {
+	c.setField("tool_choice", `{"type":"function","function":{"name":`+c.requireString(choice, "name")+"}}")
+}
+
+// setFormat takes the form of an output format that both APIs have.
+func (c *chatRequest) setFormat(format gjson.Result) {
+	switch formatType := format.Get("type").Str; {
+	case format.Type == gjson.Null, formatType == "text":
+	case formatType == "json_object":
+		c.setField("response_format", `{"type":"json_object"}`)
+	case formatType == "json_schema":
+		name := `"output"`
+		if format.Get("name").Type != gjson.Null {
+			name = c.requireString(format, "name")
+		}
+		c.setField("response_format", `{"type":"json_schema","json_schema":{"name":`+name+
+			formatMember("description", format.Get("description"))+formatMember("schema", format.Get("schema"))+
+			formatMember("strict", format.Get("strict"))+"}}")
+	default:
+		c.refuseType(format, `a format of the type "text", "json_object" or "json_schema"`)
+	}
+}
+
+// formatMember returns a member after a comma, or "" for an absent or null value.
+func formatMember(name string, value gjson.Result) string {
+	if value.Type == gjson.Null {
+		return ""
+	}
+	return `,"` + name + `":` + value.Raw
+}
+
+// getPrefill returns the text of the last message if that is the assistant's.
+func (c *chatRequest) getPrefill() string {
+	var text strings.Builder
+	if last := &c.messages[len(c.messages)-1]; last.role == "assistant" {
+		for _, part := range last.parts {
+			text.WriteString(gjson.Parse(part.text).Str)
+		}
+	}
+	return text.String()
+}
+
+func (c *chatRequest) encodeBody(sizeHint int) []byte {
+	if !c.hasField("tools") { // Unlike the translated APIs, vLLM refuses a choice without tools.
+		c.fields = slices.DeleteFunc(c.fields, func(field chatField) bool { return field.name == "tool_choice" })
+	}
+	body := append(make([]byte, 0, sizeHint+sizeHint/8+len(`{"messages":[{"role":"user","content":}]}`)), '{')
+	for _, field := range c.fields {
+		body = appendStrings(gjson.AppendJSONString(body, field.name), ":", field.value, ",")
+	}
+	body = append(body, `"messages":[`...)
+	for index := range c.messages {
+		body = c.messages[index].appendJSON(appendSeparator(body, index))
+	}
+	return append(body, "]}"...)
+}
+
+func (m *chatMessage) appendJSON(body []byte) []byte {
+	body = appendStrings(body, `{"role":"`, m.role, `","content":`)
+	switch {
+	case len(m.parts) == 0:
+		body = append(body, `""`...)
+	case len(m.parts) == 1 && m.parts[0].text != "":
+		body = append(body, m.parts[0].text...)
+	default:
+		body = append(body, '[')
+		for index, part := range m.parts {
+			if body = appendSeparator(body, index); part.text != "" {
+				body = appendStrings(body, `{"type":"text","text":`, part.text, "}")
+			} else {
+				body = appendStrings(body, `{"type":"image_url","image_url":{"url":`, part.imageURL, "}}")
+			}
+		}
+		body = append(body, ']')
+	}
+	if reasoning := strings.Join(m.reasoning, ""); reasoning != "" { // Each server reads one of these names.
+		body = appendStrings(body, `,"reasoning_content":"`, reasoning, `","reasoning":"`, reasoning, `"`)
+	}
+	if len(m.toolCalls) > 0 {
+		body = appendStrings(body, `,"tool_calls":[`, strings.Join(m.toolCalls, ","), "]")
+	}
+	if m.toolCallID != "" {
+		body = appendStrings(body, `,"tool_call_id":`, m.toolCallID)
+	}
+	return append(body, '}')
+}
+
+func appendStrings(buffer []byte, texts ...string) []byte {
+	for _, text := range texts {
+		buffer = append(buffer, text...)
+	}
+	return buffer
+}
+
+// appendSeparator precedes the element of an array at index.
+func appendSeparator(buffer []byte, index int) []byte {
+	if index > 0 {
+		return append(buffer, ',')
+	}
+	return buffer
+}
