@@ -252,7 +252,7 @@ func TestByteLimits(t *testing.T) {
 func TestInvalidDispatchIsRejected(t *testing.T) {
 	f := newFixture(core.NewDefaultLimits(), 4, 0)
 	f.sendDispatch(1, withPriority(3))
-	f.sendDispatch(2, func(d *protocol.Dispatch) { d.Endpoint = 3 })
+	f.sendDispatch(2, func(d *protocol.Dispatch) { d.Endpoint = protocol.Endpoint(len(protocol.APIs)) })
 	f.sendDispatch(3, func(d *protocol.Dispatch) { d.Assignment.Timeout = 0 })
 	require.EqualValues(t, 3, f.host.Counters.Rejected)
 	require.Empty(t, f.started)
