@@ -25,10 +25,6 @@ func TestSimultaneousBurstsMeetTheirDeadlines(t *testing.T) {
 	knownbug.ExpectIntermittentFailure(t, idleCores, assertNoPromiseFails(getBugScenarioPath("simultaneous-bursts")))
 }
 
-func TestRepeatedLeaderPausesDelayNoRequest(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, idleCores, assertNoPromiseFails(getBugScenarioPath("leader-pauses")))
-}
-
 func TestStarvedGatewayDelaysNoContract(t *testing.T) {
 	knownbug.ExpectIntermittentFailure(t, idleCores, assertNoPromiseFails("test/faults/testdata/starved-gateway.yaml"))
 }

@@ -15,3 +15,8 @@ func TestSlowLeaderIsReplaced(t *testing.T) {
 	shutdowns := regexp.MustCompile(`"group":"shard-0","reason":"shutdown","error":null`).FindAllString(logs, -1)
 	require.Greater(t, len(leaderships)-len(shutdowns), faultCount)
 }
+
+// It asserts P7, and so runs alone.
+func TestRepeatedLeaderPausesDelayNoRequest(t *testing.T) {
+	assertNoPromiseFails("scenarios/faults/leader-pauses.yaml")(t)
+}

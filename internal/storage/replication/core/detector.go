@@ -12,7 +12,7 @@ const (
 	// A timeout above lastingSilenceMultiple times MinSilence costs more than an election. It helps only while
 	// pauses are so frequent that elections would not end, so that part halves every burstHalfLife.
 	lastingSilenceMultiple = 3
-	burstHalfLife          = time.Second
+	burstHalfLife          = 200 * time.Millisecond
 	// gapMultiple is the ratio of the timeout to the longest recent gap.
 	gapMultiple = 2
 	// At fullLoadBytesPerSecond and above, the least timeout is fullLoadMultiple times MinSilence.

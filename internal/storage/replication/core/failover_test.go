@@ -112,3 +112,14 @@ func TestGrowingPausesDoNotPreventAFailover(t *testing.T) {
 		assert.Less(t, s.longestStall, 150*time.Millisecond, "a pause of %v", pause)
 	}
 }
+
+func TestFrequentPausesDoNotPreventAFailover(t *testing.T) {
+	s := newSimulator(t, 1, 3, 0, core.Tuning{})
+	s.waitForLeader()
+	for pause := 80 * time.Millisecond; pause < 400*time.Millisecond; pause += 20 * time.Millisecond {
+		s.longestStall = 0
+		s.getLeader().pausedUntil = s.now + pause
+		s.runFor(800 * time.Millisecond)
+		assert.Less(t, s.longestStall, 150*time.Millisecond, "a pause of %v", pause)
+	}
+}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/floorguard/floorguard/internal/storage/replication/core"
 	"github.com/floorguard/floorguard/internal/storage/wal"
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 // newLoadedSimulator proposes 10 MB/s on machines that can each send 32 MB/s, 1 ms apart.
@@ -147,17 +146,14 @@ func TestLeaderWithLateTimersResignsIfItCannotReceive(t *testing.T) {
 
 // The failure timeout is one that repeated pauses cause, and the limit is the default decision_timeout.
 func TestStarvedLeaderThatCannotReceiveIsReplacedInASecond(t *testing.T) {
-	const reason = "no new leader after 1 s"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		s := newSimulator(t, 1, 3, 0, core.Tuning{MinSilence: 340 * time.Millisecond})
-		leader := s.waitForLeader()
-		s.runFor(time.Second)
-		leaderFaults["cannot receive"](s, leader)
-		for end := s.now + time.Second; s.now < end; s.runFor(41 * time.Millisecond) {
-			leader.pausedUntil = s.now + 40*time.Millisecond
-		}
-		assert.Len(t, s.leaders, 2, reason)
-	})
+	s := newSimulator(t, 1, 3, 0, core.Tuning{MinSilence: 340 * time.Millisecond})
+	leader := s.waitForLeader()
+	s.runFor(time.Second)
+	leaderFaults["cannot receive"](s, leader)
+	for end := s.now + time.Second; s.now < end; s.runFor(41 * time.Millisecond) {
+		leader.pausedUntil = s.now + 40*time.Millisecond
+	}
+	assert.Len(t, s.leaders, 2)
 }
 
 func TestLeaderThatCannotBeReplacedKeepsItsEpoch(t *testing.T) {

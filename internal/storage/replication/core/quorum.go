@@ -5,6 +5,10 @@ import (
 	"time"
 )
 
+// maxExcusedLateTimers bounds the late timers that postpone a resignation. By the next one, the process has run
+// between its heartbeats and that timer, and has had the chance to read the responses.
+const maxExcusedLateTimers = 2
+
 // quorumMonitor makes a leader resign when no quorum responds.
 type quorumMonitor struct {
 	*replica
@@ -16,6 +20,8 @@ type quorumMonitor struct {
 type quorumState struct {
 	quorumReceivedAt time.Duration
 	graceUntil       time.Duration // no resignation before this time
+	// lateTimerCount counts the late timers since a quorum last responded.
+	lateTimerCount int
 	// isResigning is set while no quorum responds. The leader then sends resignations instead of
 	// heartbeats and appends, but keeps its epoch.
 	isResigning bool
@@ -30,7 +36,8 @@ func (q *quorumMonitor) beginGracePeriod() {
 
 // extendGracePeriod must precede the update of the deadline.
 func (q *quorumMonitor) extendGracePeriod() {
-	if delay := q.now - q.deadline; delay > q.config.HeartbeatInterval {
+	if delay := q.now - q.deadline; delay > q.config.HeartbeatInterval && q.lateTimerCount < maxExcusedLateTimers {
+		q.lateTimerCount++
 		// The timer is late, so the followers had no heartbeat to respond to. Only the delay is excused, and the two
 		// intervals by which quorumReceivedAt is normally old: a busy machine would renew a whole timeout forever.
 		timeout := q.getFailureTimeout()
@@ -54,7 +61,7 @@ func (q *quorumMonitor) checkQuorum() bool {
 		if len(times) > 1 {
 			q.detector.observeGap(q.now, receivedAt-q.quorumReceivedAt, &q.config.Tuning)
 		}
-		q.quorumReceivedAt = receivedAt
+		q.quorumReceivedAt, q.lateTimerCount = receivedAt, 0
 	}
 	return q.now < q.graceUntil || q.now-q.quorumReceivedAt < q.getFailureTimeout()
 }

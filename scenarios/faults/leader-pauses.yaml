@@ -1,4 +1,4 @@
-# The shard's leader is paused again and again, for longer each time, which raises the failure timeout.
+# The shard's leader is paused again and again, for longer each time. That must not raise the failure timeout until requests are late.
 cluster: {gateways: 2, workers: 4, slots: 16, capacity_rps: 200, service_time_ms: 40}
 tenants:
   - {name: assured, count: 2, floor_rps: 400, rate_rps: 360}
