@@ -121,7 +121,7 @@ func (t *Table) GetChunks() [][]Entry {
 // All yields the entries in insertion order.
 func (t *Table) All() iter.Seq[*Entry] {
 	return func(yield func(*Entry) bool) {
-		for position := 0; position < t.length && yield(t.getEntry(uint32(position))); {
+		for position := 0; position < t.length && yield(t.GetEntry(uint32(position))); {
 			position++
 		}
 	}
@@ -130,7 +130,8 @@ func (t *Table) All() iter.Seq[*Entry] {
 // CopyEntries returns a copy of all entries in insertion order.
 func (t *Table) CopyEntries() []Entry { return slices.Concat(t.chunks...) }
 
-func (t *Table) getEntry(position uint32) *Entry {
+// GetEntry returns the entry at position, in insertion order.
+func (t *Table) GetEntry(position uint32) *Entry {
 	return &t.chunks[position/chunkEntries][position%chunkEntries]
 }
 
@@ -140,7 +141,7 @@ func (t *Table) Get(key protocol.RequestKey) *Entry {
 		return nil
 	}
 	if bucket, _ := t.findBucket(key); *bucket != 0 {
-		return t.getEntry(uint32(*bucket) - 1)
+		return t.GetEntry(uint32(*bucket) - 1)
 	}
 	return nil
 }
@@ -221,7 +222,7 @@ func (t *Table) Clone() *Table {
 }
 
 func (t *Table) indexEntry(position uint32) {
-	bucket, tag := t.findBucket(t.getEntry(position).Key)
+	bucket, tag := t.findBucket(t.GetEntry(position).Key)
 	*bucket = tag<<32 | uint64(position+1)
 }
 
@@ -229,7 +230,7 @@ func (t *Table) findBucket(key protocol.RequestKey) (bucket *uint64, tag uint64)
 	hash, mask := HashKey(&key), uint64(len(t.buckets)-1)
 	for index := hash; ; index++ {
 		bucket = &t.buckets[index&mask]
-		if *bucket == 0 || *bucket>>32 == hash>>32 && t.getEntry(uint32(*bucket)-1).Key == key {
+		if *bucket == 0 || *bucket>>32 == hash>>32 && t.GetEntry(uint32(*bucket)-1).Key == key {
 			return bucket, hash >> 32
 		}
 	}

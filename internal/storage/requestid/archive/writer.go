@@ -13,9 +13,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
-
-	"github.com/floorguard/floorguard/internal/net/codec"
-	"github.com/floorguard/floorguard/internal/storage/requestid"
 )
 
 const (
@@ -123,48 +120,6 @@ func (w *runWriter) advanceTo(bucket uint64) error {
 
 func (w *runWriter) flush() error {
 	return errors.Join(w.advanceTo(w.bucketCount), w.lines.Flush(), w.buckets.Flush())
-}
-
-// partitionBits divides a generation into parts that are sorted within the CPU's cache.
-const partitionBits = positionBits - 32
-
-// entrySorter puts a generation's entries in hash order. It keeps its buffers between generations.
-type entrySorter [1 << partitionBits]struct {
-	records []byte // each after its keyHash.filter
-	// order has the rest of each hash position, then the complement of the record's offset.
-	order []uint64
-}
-
-func (s *entrySorter) writeEntries(output *runWriter, table *requestid.Table, seed uint64) error {
-	for index := range s {
-		s[index].records, s[index].order = s[index].records[:0], s[index].order[:0]
-	}
-	for entry := range table.All() {
-		hash := hashKey(entry.Key[:], seed)
-		part := &s[hash.position>>(64-partitionBits)]
-		part.records = binary.LittleEndian.AppendUint64(part.records, hash.filter)
-		start := len(part.records)
-		encoder := codec.NewEncoder(append(append(part.records, entry.Key[:]...), 0))
-		entry.CodeValue(&encoder)
-		part.records = encoder.GetBuffer()
-		part.order = append(part.order, hash.position<<partitionBits|uint64(^uint32(start)))
-		part.records[start+keyBytes] = byte(len(part.records) - start - keyBytes - 1)
-	}
-	for index := range s {
-		slices.Sort(s[index].order)
-		for _, item := range s[index].order {
-			start := ^uint32(item)
-			hash := keyHash{
-				position: uint64(index)<<(64-partitionBits) | item>>32<<(32-partitionBits),
-				filter:   binary.LittleEndian.Uint64(s[index].records[start-8:]),
-			}
-			record := s[index].records[start:]
-			if err := output.add(hash, record[:getRecordLength(record)]); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }
 
 // endPosition is above every hash position.
