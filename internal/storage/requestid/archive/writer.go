@@ -20,6 +20,9 @@ const (
 	// behind a burst. Generations and merges each have this rate.
 	writeBytesPerSecond = 256 << 20
 	writeBytes          = 512 << 10
+	// Each run is written at entriesPerSecond, twice what a shard decides, in slices of about 0.5 ms. All replicas write
+	// their runs at the same log entry, so a burst would take a core from each member of every quorum.
+	entriesPerSecond, entriesPerSlice = 1 << 20, 2048
 )
 
 // pacedWriter writes a region of a file, and starts the write-back of each piece at once.
@@ -50,6 +53,8 @@ func (w *pacedWriter) Write(data []byte) (written int, err error) {
 // runWriter writes records in hash order.
 type runWriter struct {
 	runInfo
+	ctx            context.Context
+	entryLimiter   *rate.Limiter
 	lines, buckets *bufio.Writer
 	// The bucket being filled:
 	bucket  uint64
@@ -68,9 +73,11 @@ func newRunWriter(output pacedWriter, info runInfo) *runWriter {
 	buckets := output
 	buckets.offset = int64(info.fileBytes)
 	return &runWriter{
-		runInfo: info,
-		lines:   bufio.NewWriterSize(&output, writeBytes),
-		buckets: bufio.NewWriterSize(&buckets, writeBytes),
+		runInfo:      info,
+		ctx:          output.ctx,
+		entryLimiter: rate.NewLimiter(entriesPerSecond, 2*entriesPerSlice),
+		lines:        bufio.NewWriterSize(&output, writeBytes),
+		buckets:      bufio.NewWriterSize(&buckets, writeBytes),
 	}
 }
 
@@ -88,7 +95,9 @@ func (w *runWriter) add(hash keyHash, record []byte) error {
 		w.filter[word] |= hash.getFilterBit(word)
 	}
 	w.records = append(w.records, record...)
-	w.entryCount++
+	if w.entryCount++; w.entryCount%entriesPerSlice == 0 {
+		return w.entryLimiter.WaitN(w.ctx, entriesPerSlice)
+	}
 	return nil
 }
 
