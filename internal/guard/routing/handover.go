@@ -45,6 +45,9 @@ const (
 	// Overload takes a leader's processor before a follower's, and would follow the leadership. A voter must then stay
 	// faster for overloadedSlowTime, in which the credit removes the load.
 	overloadedSlowTime = 3 * time.Second
+	// A leader is starved if it loses minStarvedShare of its time, and its round trip is twice slowRoundTrip. Requests
+	// are then late whatever the credit does, so it neither waits nor needs more than saturatedRatio.
+	minStarvedShare = 1 - 1/saturatedRatio
 	// stealSettleTime is how long a guard must have led before its steal is that of a leader.
 	stealSettleTime = 3 * time.Second
 	// returnRatio is the most by which a preferred leader may be slower.
@@ -171,6 +174,10 @@ func (s *LeadershipState) losesControlLink(successor protocol.MemberID) bool {
 	return s.HasControlLink(s.Self) && !s.HasControlLink(successor)
 }
 
+func (s *LeadershipState) isStarved() bool {
+	return s.Speed.LostShare > minStarvedShare && s.RoundTrip > 2*slowRoundTrip
+}
+
 func (s *LeadershipState) getStealAdvantage(peer protocol.MemberID) int {
 	return s.Speed.StealPercent - s.GetStealPercent(peer)
 }
@@ -215,7 +222,8 @@ func (w *slownessWatch) observe(state *LeadershipState) protocol.MemberID {
 	}
 	if voter == 0 {
 		w.lastAdequateAt = state.Monotonic
-	} else if state.IsOverloaded && state.Monotonic-max(w.lastAdequateAt, w.startedAt) < overloadedSlowTime {
+	} else if state.IsOverloaded && !state.isStarved() &&
+		state.Monotonic-max(w.lastAdequateAt, w.startedAt) < overloadedSlowTime {
 		return 0
 	}
 	return voter
@@ -229,7 +237,7 @@ func (w *slownessWatch) getMinRatio(state *LeadershipState, voter protocol.Membe
 		return 1 / saturatedRatio
 	case hasLessSteal:
 		return 1
-	case w.saturatedCount >= saturatedPeriods:
+	case w.saturatedCount >= saturatedPeriods, state.isStarved():
 		return saturatedRatio
 	default:
 		return slowRatio

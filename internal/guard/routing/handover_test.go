@@ -110,6 +110,14 @@ func TestOverloadedLeaderHandsOverOnlyIfItStaysSlower(t *testing.T) {
 	assert.EqualValues(t, 1, runPolicy(&policy, state, overloadedSlowTime+speedPeriod, 0))
 }
 
+func TestStarvedLeaderHandsOverAtOnceDespiteAnOverload(t *testing.T) {
+	for peerRate, expected := range map[uint64]protocol.MemberID{100: 1, 80: 0} {
+		state := newLeadershipState(3, []uint64{peerRate, 60, peerRate})
+		state.IsOverloaded, state.Speed.LostShare, state.RoundTrip = true, 0.4, 100*time.Millisecond
+		assert.Equal(t, expected, runPolicy(new(HandoverPolicy), state, speedPeriod, 0), "peer rate %d", peerRate)
+	}
+}
+
 func TestRepeatedPausesCauseAHandoverAndOneDoesNot(t *testing.T) {
 	var policy HandoverPolicy
 	var meter SpeedMeter
