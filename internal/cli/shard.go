@@ -13,8 +13,15 @@ import (
 
 func init() {
 	registerCommand(func() *cobra.Command {
-		return newParentCommand("shard", "Add shards, and move tenants between them",
-			newShardListCommand(), newShardAddCommand(), newShardMoveCommand(), newShardRebalanceCommand())
+		return newParentCommand(
+			"shard",
+			"Add and remove shards, and move tenants between them",
+			newShardListCommand(),
+			newShardAddCommand(),
+			newShardRemoveCommand(),
+			newShardMoveCommand(),
+			newShardRebalanceCommand(),
+		)
 	})
 }
 
@@ -23,7 +30,7 @@ func newShardAddCommand() *cobra.Command {
 		Use:   "add",
 		Short: "Add a shard",
 		Long: `Create a shard and wait until it has a leader. New tenants go to the least loaded shard. Existing
-tenants stay on theirs until 'shard move' or 'shard rebalance'. A shard cannot be removed.
+tenants stay on theirs until 'shard move' or 'shard rebalance'.
 While a shard is still being created, the command finishes that one, unless --replicas differs.`,
 		Example: "  floorguard shard add\n  floorguard shard add --replicas guard-4,guard-5,guard-6",
 	}

@@ -45,6 +45,14 @@ func listPlacementCells(placement admin.TenantPlacement) []any {
 	return []any{placement.Tenant, placement.Shard, placement.FloorRPS, rate, formerShards}
 }
 
+func parseShardID(text string) (int, error) {
+	shard, err := strconv.Atoi(strings.TrimPrefix(text, "shard-"))
+	if err != nil {
+		return 0, fmt.Errorf("SHARD must be a number or shard-NUMBER, got %q", text)
+	}
+	return shard, nil
+}
+
 func newShardMoveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "move TENANT SHARD",
@@ -58,9 +66,9 @@ max_concurrency, every request does so for request_timeout, and at least 10 minu
 		Args:    cobra.ExactArgs(2),
 	}
 	setAdminRun(command, time.Minute, func(ctx context.Context, client *admin.Client, arguments []string) error {
-		shard, err := strconv.Atoi(strings.TrimPrefix(arguments[1], "shard-"))
+		shard, err := parseShardID(arguments[1])
 		if err != nil {
-			return fmt.Errorf("SHARD must be a number or shard-NUMBER, got %q", arguments[1])
+			return err
 		}
 		client.OnPending = newProgressPrinter(command)
 		if err := client.MoveTenant(ctx, arguments[0], shard); err != nil {

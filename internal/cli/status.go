@@ -106,6 +106,9 @@ func printStatus(output io.Writer, status *admin.Status, listAll bool) error {
 			group.decisionRate = strconv.FormatUint(shard.DecisionRPS, 10)
 			group.utilization = fmt.Sprintf("%.0f%%", 100*shard.Utilization)
 		}
+		if shard.Removed {
+			group.name, group.capacity = group.name+" (removed)", "-"
+		}
 		groups = append(groups, group)
 	}
 	workers := status.Workers

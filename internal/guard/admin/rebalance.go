@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -30,8 +31,12 @@ func PlanRebalance(status *Status, maxMoveCount int) (*RebalancePlan, error) {
 	if status.Stale {
 		return nil, errors.New("the loads are unknown: no guard has contact with a majority")
 	}
-	for _, shard := range status.Shards {
-		if !shard.LeaderReported {
+	var targets []int
+	for index, shard := range status.Shards {
+		if shard.Removed {
+			continue
+		}
+		if targets = append(targets, index); !shard.LeaderReported {
 			return nil, fmt.Errorf("the load of shard-%d is unknown: it has no leader that answers", shard.ID)
 		}
 	}
@@ -41,11 +46,11 @@ func PlanRebalance(status *Status, maxMoveCount int) (*RebalancePlan, error) {
 		loads[placement.Shard] += placement.GetLoad()
 		loadSum += placement.GetLoad()
 	}
-	tolerance := uint64(balanceTolerance * float64(loadSum) / float64(len(loads)))
+	tolerance := uint64(balanceTolerance * float64(loadSum) / float64(len(targets)))
 	plan := &RebalancePlan{Moves: []PlannedMove{}, LoadsBefore: slices.Clone(loads), LoadsAfter: loads}
 	candidates := slices.Clone(status.Placements)
 	for len(plan.Moves) < maxMoveCount {
-		target := slices.Index(loads, slices.Min(loads))
+		target := slices.MinFunc(targets, func(a, b int) int { return cmp.Compare(loads[a], loads[b]) })
 		index := findBestMove(candidates, loads, target, tolerance)
 		if index < 0 {
 			break

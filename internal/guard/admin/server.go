@@ -105,6 +105,7 @@ func (s *server) buildRoutes() http.Handler {
 		"POST /v1/members":                  s.routeChange(s.addMember),
 		"DELETE /v1/members/{name}":         s.routeChange(s.removeMember),
 		"POST /v1/shards":                   s.routeChange(s.addShard),
+		"DELETE /v1/shards/{id}":            s.routeChange(s.removeShard),
 		"POST " + movePath:                  s.routeChange(s.moveTenant),
 		"POST " + acknowledgeRestorePath:    s.routeChange(s.acknowledgeRestore),
 		http.MethodPost + " " + replicaPath: requireFencingToken(s.serveReplicaChange),

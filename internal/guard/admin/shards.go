@@ -20,6 +20,9 @@ func ChooseReplicas(candidates []catalog.Member, shards []catalog.Shard, count i
 	leaderCounts := map[protocol.MemberID]int{}
 	zoneCounts := map[string]int{}
 	for _, shard := range shards {
+		if shard.Removed {
+			continue
+		}
 		leaderCounts[shard.Replicas[0]]++
 		for _, id := range shard.Replicas {
 			replicaCounts[id]++

@@ -68,7 +68,7 @@ func buildStatus(
 		if report.Learner.Mode == "" {
 			report.Learner = LearnerStatus{Mode: LearnerFallback, Reason: "no replica of the shard answers"}
 		}
-		if report.Learner.Mode == LearnerFallback {
+		if report.Learner.Mode == LearnerFallback && !shard.Removed {
 			status.Learner = report.Learner
 		}
 		var pendingReplicas []string
@@ -87,6 +87,7 @@ func buildStatus(
 				report.Learner,
 				report.Load,
 				pendingReplicas,
+				shard.Removed,
 			},
 		)
 		shardReports = append(shardReports, report)

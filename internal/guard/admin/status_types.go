@@ -71,6 +71,8 @@ type ShardStatus struct {
 	ShardLoad
 	// PendingReplicas names all guards of a shard that is still being created, the preferred leader first.
 	PendingReplicas []string `json:"pending_replicas,omitempty"`
+	// Removed says that the shard only keeps its records.
+	Removed bool `json:"removed,omitzero"`
 }
 
 // ModelStatus compares a model's capacity with its floors.

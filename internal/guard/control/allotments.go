@@ -42,7 +42,8 @@ func (l *Leader) updateAllotments(change *catalog.Change) {
 		}
 		change.Suspects = append(change.Suspects, MergeSuspects(current, model.ID, demands)...)
 		change.HeldSlots = append(change.HeldSlots, MergeHeldSlots(current, model.ID, demands)...)
-		if weights := AllotSlots(model.LiveSlots, l.findWeights(model.ID), demands); weights != nil {
+		previous := excludeRemovedShards(current, l.findWeights(model.ID), demands)
+		if weights := AllotSlots(model.LiveSlots, previous, demands); weights != nil {
 			change.Allotments = append(change.Allotments, catalog.Allotment{Model: model.ID, Weights: weights})
 		}
 	}

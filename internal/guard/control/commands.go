@@ -166,10 +166,11 @@ func StartShardWithQuorum(id protocol.ShardID) Command {
 // replica accordingly; the caller changes the Raft group.
 func SetShardReplicas(id protocol.ShardID, replicas []protocol.MemberID) Command {
 	return func(current *catalog.Catalog, change *catalog.Change) error {
-		if shard := current.GetShard(id); shard == nil || len(shard.Pending) > 0 {
+		shard := current.GetShard(id)
+		if shard == nil || len(shard.Pending) > 0 {
 			return fmt.Errorf("shard %d does not exist or is still being created", id)
 		}
-		change.Shards = append(change.Shards, catalog.Shard{ID: id, Replicas: replicas})
+		change.Shards = append(change.Shards, catalog.Shard{ID: id, Replicas: replicas, Removed: shard.Removed})
 		return checkReplicas(current, replicas)
 	}
 }

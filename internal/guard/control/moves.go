@@ -32,8 +32,8 @@ func MoveTenant(name string, target protocol.ShardID) Command {
 		if tenant == nil {
 			return fmt.Errorf("tenant %q does not exist", name)
 		}
-		if shard := current.GetShard(target); shard == nil || len(shard.Pending) > 0 {
-			return fmt.Errorf("shard %d does not exist or is still being created", target)
+		if !current.IsCell(target) {
+			return fmt.Errorf("shard %d does not exist, is removed or is still being created", target)
 		}
 		if moving := current.Ownerships.FindMoving(); moving != nil {
 			if _, next := moving.GetMove(); moving.Tenant == tenant.ID && next.Shard == target {

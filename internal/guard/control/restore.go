@@ -73,7 +73,7 @@ func ResumeShard(resumption *catalog.ShardResumption) Command {
 		if shard := current.GetShard(resumption.Shard); shard != nil && len(shard.Pending) == 0 {
 			replicas := current.ListRestoredReplicas(shard, resumption.Voters)
 			if len(replicas) > 0 && !slices.Equal(replicas, shard.Replicas) {
-				change.Shards = append(change.Shards, catalog.Shard{ID: shard.ID, Replicas: replicas})
+				change.Shards = append(change.Shards, catalog.Shard{ID: shard.ID, Replicas: replicas, Removed: shard.Removed})
 			}
 		}
 		// The shard's plans may be of the lost history. It accepts others, and a lease, only with a higher version.

@@ -173,10 +173,11 @@ func placeTenants(current *catalog.Catalog, specs []TenantSpec) []protocol.Shard
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(floors[b], floors[a]) })
 	shards := make([]protocol.ShardID, len(specs))
 	isAvailable := func(shard int) bool {
-		return len(current.Shards[shard].Pending) == 0 && !current.IsUnmerged(protocol.ShardID(shard))
+		return current.IsCell(protocol.ShardID(shard)) && !current.IsUnmerged(protocol.ShardID(shard))
 	}
+	firstShard := slices.IndexFunc(current.Shards, func(shard catalog.Shard) bool { return !shard.Removed })
 	for _, index := range order {
-		loads, best := tenantLoads, 0
+		loads, best := tenantLoads, firstShard
 		if floors[index] > 0 {
 			loads = floorSums
 		}

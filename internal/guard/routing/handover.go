@@ -182,10 +182,10 @@ func (s *LeadershipState) getStealAdvantage(peer protocol.MemberID) int {
 	return s.Speed.StealPercent - s.GetStealPercent(peer)
 }
 
-// countShards returns the count of shards that member leads.
+// countShards returns the count of serving shards that member leads.
 func (s *LeadershipState) countShards(member protocol.MemberID) (count int) {
 	for _, shard := range s.Catalog.Shards {
-		if s.GetLeader(shard.ID.Group()) == member {
+		if !shard.Removed && s.GetLeader(shard.ID.Group()) == member {
 			count++
 		}
 	}

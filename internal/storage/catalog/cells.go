@@ -6,7 +6,7 @@ import "github.com/floorguard/floorguard/internal/net/protocol"
 
 // IsCell reports whether the shard exists and serves requests, so that nodes can be assigned to it.
 func (c *Catalog) IsCell(id protocol.ShardID) bool {
-	return int(id) < len(c.Shards) && len(c.Shards[id].Pending) == 0
+	return int(id) < len(c.Shards) && len(c.Shards[id].Pending) == 0 && !c.Shards[id].Removed
 }
 
 // ListCells returns the shards for which IsCell is true, in ascending order.

@@ -61,11 +61,16 @@ type Shard struct {
 	// disk. No replica runs until the list is empty, and none is created afterwards
 	// except from its peers.
 	Pending []protocol.MemberID
+	// Removed never returns to false. Such a shard only answers for the requests of its former tenants.
+	Removed bool `json:",omitempty"`
 }
 
 // Code implements codec.Codable.
 func (s *Shard) Code(c *codec.Coder) {
-	codec.Uint(c, &s.ID)
+	id := uint32(s.ID)
+	if codec.FlaggedUint(c, &id, &s.Removed); c.IsDecoding() { // The flag is only in format version 11.
+		s.ID = protocol.ShardID(id)
+	}
 	codec.SliceFunc(c, &s.Replicas, codec.Uint[protocol.MemberID])
 	codec.SliceFunc(c, &s.Pending, codec.Uint[protocol.MemberID])
 }

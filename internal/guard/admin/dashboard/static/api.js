@@ -13,7 +13,7 @@
  */
 /**
  * @typedef {{stale: boolean, time: string, reported_by: string, problems: string[], warnings: string[], control: Group,
- *   shards: (Group & {id: number})[], members: {name: string}[], models: Model[], learner: {mode: string, reason?: string},
+ *   shards: (Group & {id: number, removed?: boolean})[], members: {name: string}[], models: Model[], learner: {mode: string, reason?: string},
  *   workers: NodeHealth[], gateways: NodeHealth[], learners: NodeHealth[], contracts: Contract[], page: Page}} Status
  */
 /**

@@ -140,7 +140,7 @@ export function renderClusterCharts(status, history) {
 export function renderGuards(status) {
   const groups = [
     { name: "control", ...status.control },
-    ...status.shards.map((shard) => ({ name: `shard-${shard.id}`, ...shard })),
+    ...status.shards.map((shard) => ({ name: `shard-${shard.id}${shard.removed ? " (removed)" : ""}`, ...shard })),
   ];
   const rows = status.members.map(({ name }) => {
     const badges = groups.flatMap((group) =>
