@@ -14,6 +14,8 @@ type flushList struct {
 	clients []*httpserver.Conn
 	// round counts the lists before this one. A listed client has a greater FlushRound.
 	round uint64
+	// uploadBytes is the size of the round's protocol.BodyBlocks.
+	uploadBytes int
 }
 
 // lock takes the mutex and returns the time for the state machine.
@@ -38,7 +40,7 @@ func (g *gateway) finishRound() time.Duration {
 	g.sendKeepalives(now)
 	g.dirty, g.flushing = g.flushing, g.dirty
 	list := &g.flushing
-	g.dirty.round = list.round + 1
+	g.dirty.round, g.dirty.uploadBytes = list.round+1, 0
 	for _, peer := range list.peers {
 		peer.isDirty = false
 	}

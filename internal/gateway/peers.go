@@ -12,8 +12,9 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
-// inlineDispatchBytes is the largest part of a body that is encrypted on the event loop.
-const inlineDispatchBytes = 32 << 10
+// maxRoundUploadBytes of bodies are encrypted on the event loop in one round, which takes about a millisecond. Another
+// thread takes the rest, at the cost of a wake-up and of the data's move to its core.
+const maxRoundUploadBytes = 1 << 20
 
 // peer is one connection to a guard or a worker process.
 type peer struct {
@@ -57,10 +58,13 @@ func (g *gateway) sendFrame(attachment any, frame protocol.Frame, message codec.
 	bodyBytes := 0
 	if block, ok := message.(*protocol.BodyBlock); ok {
 		bodyBytes = len(block.Data)
+		// The blocks that follow in this round then need no larger buffer, and no copy to it.
+		target.conn.ReserveOutput(
+			max(min(bodyBytes+int(block.RemainingBytes), maxRoundUploadBytes-g.dirty.uploadBytes), bodyBytes),
+		)
 	}
-	target.conn.ReserveOutput(bodyBytes)
 	target.conn.Enqueue(frame, message)
-	if bodyBytes > inlineDispatchBytes {
+	if g.dirty.uploadBytes += bodyBytes; bodyBytes > 0 && g.dirty.uploadBytes > maxRoundUploadBytes {
 		target.conn.FlushSoon()
 	} else if !target.isDirty {
 		target.isDirty, g.dirty.peers = true, append(g.dirty.peers, target)

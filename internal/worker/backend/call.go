@@ -90,10 +90,10 @@ func (b *Backend) Start(now protocol.Time, job *core.Job, body []byte) {
 		}
 	}
 	if len(body) > maxInlineBytes || c.schemaContext != nil {
-		bodyCopy := append(bufferpool.Grow(nil, len(body)), body...)
+		body := job.TakeBody(body)
 		go func() {
-			b.sendCall(c, bodyCopy)
-			bufferpool.Release(bodyCopy)
+			b.sendCall(c, body)
+			bufferpool.Release(body)
 		}()
 	} else {
 		b.sendCall(c, body)

@@ -26,3 +26,15 @@ func (s *Session) releaseBody(handle uint64) {
 	bufferpool.Release(s.bodies[handle])
 	delete(s.bodies, handle)
 }
+
+// TakeBody returns the body of Executor.Start in a buffer that the caller owns, and may pass to bufferpool.Release.
+// It copies nothing if the job starts at the end of its upload.
+func (j *Job) TakeBody(body []byte) []byte {
+	if source := j.uploadSource; source.session != nil {
+		if uploaded, isUploaded := source.session.bodies[source.handle]; isUploaded {
+			delete(source.session.bodies, source.handle)
+			return uploaded
+		}
+	}
+	return append(bufferpool.Grow(nil, len(body)), body...)
+}

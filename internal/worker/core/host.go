@@ -64,7 +64,7 @@ func (l Limits) Validate() error {
 // Executor runs the jobs of a worker. Its methods must not call the Host. It
 // calls Host.Complete exactly once for each started job, when it has really stopped.
 type Executor interface {
-	// Start begins job. body is valid only during the call.
+	// Start begins job. body is valid only during the call, but see Job.TakeBody.
 	Start(now protocol.Time, job *Job, body []byte)
 	// Cancel asks a started job to stop. It is called at most once for a job.
 	Cancel(now protocol.Time, job *Job)

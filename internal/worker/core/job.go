@@ -74,6 +74,8 @@ type Job struct {
 	delivery        streamDelivery
 	push            streamPush
 	outcome         protocol.Outcome
+	// uploadSource is the job's Dispatch while that is being handled.
+	uploadSource attachment
 	// buffer holds the request body while queued.
 	buffer      []byte
 	attachments []attachment

@@ -33,9 +33,12 @@ func (h *Host) HandleDispatch(now protocol.Time, session *Session, dispatch *pro
 		h.attachJob(target, refused, dispatch)
 		h.refuseJob(refused)
 	case mayStart && isRunnable(dispatch) && h.acceptsJob(now, worker, dispatch):
-		entry.Job = h.newJob(now, worker, dispatch)
-		h.attachJob(target, entry.Job, dispatch)
-		h.submitJob(now, entry.Job, dispatch.Body)
+		job := h.newJob(now, worker, dispatch)
+		entry.Job = job
+		h.attachJob(target, job, dispatch)
+		job.uploadSource = target
+		h.submitJob(now, job, dispatch.Body)
+		job.uploadSource = attachment{}
 		h.scheduleJobs(now, worker)
 	case entry.Job != nil:
 		job := entry.Job
