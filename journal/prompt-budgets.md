@@ -21,7 +21,33 @@ A stream's credit is how far it is ahead of its rate, so the rate holds whenever
 
 The wrong guess was that best-effort prompts cause the remaining misses. Each one that was traced came from an assured prompt of 54,000 tokens or more, which must start in time for its own deadline.
 
-A unary request has no first token to show, and needs all its tokens in time. Limiting the prompts beside it cut its late share from 6.8% to 0.8%, for 14% of the throughput. The rest comes from full batches, and is a known issue.
+A unary request has no first token to show, and needs all its tokens in time. Limiting the prompts beside it cut its late share from 6.8% to 0.8%, for 14% of the throughput. The rest came from full batches and from assured prompts.
+
+### Unary requests
+
+Chats with a deadline of 3 s and a tenfold flood, 4 or 8 seeds. Without a flood none of 5,286 is late. Unprotected serving does 312,000 tokens a second.
+
+| Option | Late, % | Tokens/s |
+|---|---|---|
+| Best-effort prompts take 1/8, 1/12, 1/16 of the deadline | 1.7, 0.45, 0.47 | 263,000; 244,000; 242,000 |
+| 1/8, and no best-effort start beside a unary job older than 0.6, 0.45, 0.33, 0.25, 0.15 of its deadline | 0.85, 0.34, 0.19, 0.11, 0.09 | 246,000; 236,000; 229,000; 222,000; 218,000 |
+| 1/8 for assured prompts too, which are rejected early | 0.33 | 211,000 |
+| **That, and no start after a third** | 0.02 | 168,000 |
+
+On eight seeds that were not used for tuning, 109 of 10,341 were late before and 2 of 10,338 after, and the throughput fell from 258,000 to 167,000. Rejections rose from 0.2 to 7 for each assured request, since the leader keeps offering best-effort jobs to a worker that holds them.
+P7 is a promise and the throughput a target, so the last row was kept. It is pessimistic: the worker cannot see how far a unary request has come.
+
+### Placement by unread prompts
+
+| Option, long conversations, three seeds | Slow streams, of 3,800 | First-token p99, s |
+|---|---|---|
+| Before | 17 | 3.52 |
+| The leader adds a worker's unread prompts to its load | 9 | 3.35 |
+| The worker rejects a prompt that its streams' credits do not cover now | 109, and 58 late | 6.03 |
+| It rejects one that they do not cover after its longest wait | 4, and 2 late | 3.00 |
+| **The second and the fourth** | 4 | 3.03 |
+
+On six other seeds the gain was smaller: 38 to 25 slow streams of 7,360, and 3.66 to 3.31 s, at the same throughput.
 
 ## Real clusters
 

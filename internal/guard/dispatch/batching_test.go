@@ -11,7 +11,6 @@ import (
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 const minTokenRate = 30
@@ -106,7 +105,7 @@ func TestBatchingServersKeepFirstTokensAndTokenRatesUnderAFlood(t *testing.T) {
 	}
 }
 
-// Best-effort streams fill every batch, which makes each step of a unary request two to three times as long.
+// Best-effort streams and other prompts lengthen every step of a unary request.
 func TestUnaryRequestsOnBatchingServersMeetTheirDeadlines(t *testing.T) {
 	load := batchingLoads["chats"]
 	load.deadline = 3 * time.Second
@@ -122,8 +121,6 @@ func TestUnaryRequestsOnBatchingServersMeetTheirDeadlines(t *testing.T) {
 			}
 		}
 	}
-	require.Less(t, 50*late, covered, "prompts must leave them time")
-	knownbug.ExpectFailure(t, "late unary requests", func(t *testing.T) {
-		assert.LessOrEqual(t, 1000*late, covered, "late unary requests")
-	})
+	require.Greater(t, covered, 1000)
+	assert.LessOrEqual(t, 1000*late, covered, "late unary requests")
 }

@@ -296,7 +296,7 @@ func (s *workerSelector) sampleWorker(job *Job, tier setMask) (best *worker) {
 	isPoor := func(w *worker, score float32) bool { return score >= outsidePenalty || w == p.wideWorker }
 	for count := 0; count < sampleCount || count < maxSampleCount && isPoor(best, bestScore); count++ {
 		w := p.workers[p.sets.findNext(tier, p.drawPosition(job.subset, count, s.random.Uint64()))]
-		score := w.getLoad(job, tier) + w.getPenalty(job, tier)
+		score := w.getLoad(job, tier) + w.getPenalty(job, tier) + w.getPromptScore(job)
 		if weight > 0 {
 			score += maxPreferenceScore / (1 + weight*w.preference/maxPreferenceScore)
 		}

@@ -17,6 +17,8 @@ const (
 	promptWaitDivisor = 5
 	// promptLimitGain is the weight of one job in worker.promptExcess.
 	promptLimitGain = 0.25
+	// A deadline's worth of unread prompts weighs as much as promptScoreFactor times a full worker.
+	promptScoreFactor = 4
 )
 
 func (j *Job) hasLargePrompt() bool {
@@ -42,6 +44,16 @@ func (w *worker) recordLargePrompt(now protocol.Time, job *Job, cachedTokens uin
 	if job.rank != rankBestEffort {
 		w.reportedSlowUntil = max(w.reportedSlowUntil, now).Add(job.promptTime)
 	}
+}
+
+// getPromptScore returns the part of w's load that a timely job would wait for as unread prompts.
+func (w *worker) getPromptScore(job *Job) float32 {
+	if !job.isTimely || w.promptsEndAt <= job.Arrival || !job.hasLargePrompt() {
+		return 0
+	}
+	return float32(
+		min(promptScoreFactor*getSecondsBetween(job.Arrival, w.promptsEndAt)/job.flow.deadline, outsidePenalty/2),
+	)
 }
 
 // undoLargePrompt reverses recordLargePrompt for a job that w has not started.

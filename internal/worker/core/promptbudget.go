@@ -17,10 +17,14 @@ import (
 //   - Token rate: a stream with a TokenInterval has a credit, which is the time by which it is ahead of that rate.
 //     A prompt starts when every credit covers it. A best-effort one is preempted if a credit runs out.
 //   - A unary job needs all its tokens by its Deadline, so prompts without one may take only that part of it in all.
+//     Every sequence lengthens its steps too, so after Deadline / unaryAgeDivisor no best-effort job starts beside it.
+//
+// A job with a Deadline that would exceed one of these budgets is rejected while another worker can still take it.
 //
 // The estimate of a prompt's time only decides when it starts. The measurements are in journal/prompt-budgets.md.
 const (
 	promptWaitDivisor = 8
+	unaryAgeDivisor   = 3
 	// maxBatchedPromptTime is the summed time of the prompts that a server may have at once, unless it has only one.
 	maxBatchedPromptTime = 100 * time.Millisecond
 	// A prompt without a Deadline starts only within this part of each TokenInterval. The rest is for those with one.
@@ -133,13 +137,14 @@ func (q *promptQueue) getBacklog(now protocol.Time) (backlog time.Duration) {
 	return backlog
 }
 
-// getCredit returns the time for which the job's next token can wait for the prompt of reading, and false if it has
-// no such limit.
-func (w *Worker) getCredit(now protocol.Time, job, reading *Job) (credit time.Duration, isLimited bool) {
-	interval := job.Assignment.TokenInterval
-	if reading.phase == phaseQueued && reading.Assignment.Deadline == 0 {
-		interval = time.Duration(float64(interval) * lentIntervalFraction)
-	}
+// getCredit returns the time for which the job's next token can wait, if it counts intervalFraction of its
+// TokenInterval, and false if it has no such limit.
+func (w *Worker) getCredit(
+	now protocol.Time,
+	job *Job,
+	intervalFraction float64,
+) (credit time.Duration, isLimited bool) {
+	interval := time.Duration(float64(job.Assignment.TokenInterval) * intervalFraction)
 	if interval == 0 || !job.hasToken {
 		return interval, interval != 0
 	}
@@ -149,35 +154,46 @@ func (w *Worker) getCredit(now protocol.Time, job, reading *Job) (credit time.Du
 
 // fitsPromptBudgets reports whether a batching server may get the job's prompt now.
 func (w *Worker) fitsPromptBudgets(now protocol.Time, job *Job) bool {
-	if !w.hasBudgetedPrompt(job) {
+	assignment := &job.Assignment
+	if w.SharesSteps && assignment.Priority == protocol.PriorityBestEffort && w.hasOldUnaryJob(now) {
+		return false
+	} else if !w.hasBudgetedPrompt(job) {
 		return true
 	}
-	assignment := &job.Assignment
 	duration, backlog := w.prompts.predict(job), w.prompts.getBacklog(now)
-	if deadline := assignment.Deadline; deadline != 0 {
-		longest := duration
-		if times := w.prompts.times; times == nil || times[getPromptClass(job.Size.GetPrefillTokens())] == 0 {
-			longest *= unmeasuredPromptFactor
-		}
-		maxWait := min(max(deadline-deadline/delayDivisor-backlog-longest, deadline/delayDivisor), deadline/2)
-		if duration > deadline-deadline/promptWaitDivisor {
-			maxWait = deadline // P7 does not cover it.
-		}
-		if now >= min(job.arrival.Add(maxWait), job.deadline.Add(-2*creditPollInterval)) {
-			return true // Its own first token has no more time.
-		}
+	if assignment.Deadline != 0 {
+		maxWait := w.prompts.getMaxCreditWait(assignment.Deadline, job.Size, backlog)
+		return now >= min(job.arrival.Add(maxWait), job.deadline.Add(-2*creditPollInterval)) ||
+			w.hasCredit(now, 1, duration, backlog)
 	}
-	if assignment.Deadline == 0 && assignment.MaxPromptDelay != 0 && backlog != 0 &&
+	if assignment.MaxPromptDelay != 0 && backlog != 0 &&
 		backlog+duration > min(assignment.MaxPromptDelay, maxBatchedPromptTime) {
 		return false
 	}
-	for other := range w.iterateRunningAssuredJobs {
-		if limit := other.Assignment.Deadline; assignment.Deadline == 0 && !other.Stream && now.Sub(other.arrival) < limit &&
-			other.promptDelay+duration > limit/promptWaitDivisor {
-			return false
-		}
-		credit, isLimited := w.getCredit(now, other, job)
-		if other.hasToken {
+	return w.fitsUnaryBudgets(now, duration) && w.hasCredit(now, lentIntervalFraction, duration, backlog)
+}
+
+// getMaxCreditWait returns how long the prompt of a job with a deadline can wait for the streams' credits.
+func (q *promptQueue) getMaxCreditWait(
+	deadline time.Duration,
+	size protocol.RequestSize,
+	backlog time.Duration,
+) time.Duration {
+	duration := q.times.predict(size.GetPrefillTokens())
+	if duration > deadline-deadline/promptWaitDivisor {
+		return deadline // P7 does not cover it.
+	}
+	if q.times == nil || q.times[getPromptClass(size.GetPrefillTokens())] == 0 {
+		duration *= unmeasuredPromptFactor
+	}
+	return min(max(deadline-deadline/delayDivisor-backlog-duration, deadline/delayDivisor), deadline/2)
+}
+
+// hasCredit reports whether every assured stream can wait for a prompt of duration that follows backlog.
+func (w *Worker) hasCredit(now protocol.Time, intervalFraction float64, duration, backlog time.Duration) bool {
+	for job := range w.iterateRunningAssuredJobs {
+		credit, isLimited := w.getCredit(now, job, intervalFraction)
+		if job.hasToken {
 			credit -= backlog
 		}
 		if isLimited && credit < duration {
@@ -187,10 +203,44 @@ func (w *Worker) fitsPromptBudgets(now protocol.Time, job *Job) bool {
 	return true
 }
 
-// expectsPromptInTime reports whether a new job's prompt should start before it would preempt another.
+// isUnaryInTime reports whether the job is unary and can still meet its Deadline.
+func (j *Job) isUnaryInTime(now protocol.Time) bool {
+	return !j.Stream && now.Sub(j.arrival) < j.Assignment.Deadline
+}
+
+func (w *Worker) hasOldUnaryJob(now protocol.Time) bool {
+	for job := range w.iterateRunningAssuredJobs {
+		if job.isUnaryInTime(now) && now.Sub(job.arrival) > job.Assignment.Deadline/unaryAgeDivisor {
+			return true
+		}
+	}
+	return false
+}
+
+// fitsUnaryBudgets reports whether every unary job can wait for another prompt of duration.
+func (w *Worker) fitsUnaryBudgets(now protocol.Time, duration time.Duration) bool {
+	for job := range w.iterateRunningAssuredJobs {
+		if job.isUnaryInTime(now) && job.promptDelay+duration > job.Assignment.Deadline/promptWaitDivisor {
+			return false
+		}
+	}
+	return true
+}
+
+// expectsPromptInTime reports whether a new job's prompt should start before it would preempt another, and
+// within the budgets of the running jobs.
 func (w *Worker) expectsPromptInTime(now protocol.Time, dispatch *protocol.Dispatch) bool {
 	assignment := &dispatch.Assignment
 	backlog := w.prompts.getBacklog(now)
+	if tokenCount := dispatch.Size.GetPrefillTokens(); w.SharesSteps && tokenCount >= protocol.LargePromptTokens &&
+		assignment.Deadline != 0 {
+		// A stream's credit grows at least as fast as the prompt waits, if its steps take half of its TokenInterval.
+		duration := w.prompts.times.predict(tokenCount)
+		maxWait := w.prompts.getMaxCreditWait(assignment.Deadline, dispatch.Size, backlog)
+		if !w.fitsUnaryBudgets(now, duration) || duration > maxWait && !w.hasCredit(now, 1, duration-maxWait, backlog) {
+			return false
+		}
+	}
 	longestBacklog := backlog // if each queued prompt waits for credits as long as it may
 	for index := range deadlineQueueCount {
 		for job := w.queued[index].first; job != nil; job = job.next {
@@ -265,7 +315,7 @@ func (w *Worker) getPromptBudgetEnd(now protocol.Time, reading *Job) protocol.Ti
 	for job := range w.iterateRunningAssuredJobs {
 		if !job.hasToken && job.start >= reading.start {
 			addFirstToken(job)
-		} else if credit, isLimited := w.getCredit(now, job, reading); isLimited && job.hasToken {
+		} else if credit, isLimited := w.getCredit(now, job, 1); isLimited && job.hasToken {
 			end = min(end, now.Add(credit))
 		}
 	}

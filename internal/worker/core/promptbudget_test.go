@@ -90,13 +90,37 @@ func TestCachedPromptWaitsWhileACacheMissWouldBeInTime(t *testing.T) {
 	assert.Equal(t, []uint64{1}, f.cancelled)
 }
 
+func TestPromptWithoutCreditIsRejectedWhileAnotherWorkerCanTakeIt(t *testing.T) {
+	f := newBatchingFixture()
+	f.sendDispatch(1, withPrompt(0), func(d *protocol.Dispatch) { d.Assignment.TokenInterval = 100 * time.Millisecond })
+	f.host.HandleFirstToken(f.now, f.jobs[1])
+	f.tokenCounts[1] = 10
+	f.sendDispatch(2, withRejectEarly, withPrompt(3*time.Second), withDeadline(4*time.Second))
+	assert.Equal(t, protocol.JobRejected, f.Results[2].State)
+	f.tokenCounts[1] = 31
+	f.sendDispatch(3, withRejectEarly, withPrompt(3*time.Second), withDeadline(4*time.Second))
+	assert.Equal(t, []uint64{1, 3}, f.started)
+}
+
+func TestOldUnaryJobStopsBestEffortStartsUntilItsDeadline(t *testing.T) {
+	f := newBatchingFixture()
+	f.sendDispatch(1, withDeadline(3*time.Second))
+	f.sendDispatch(2, withLentPrompt(0))
+	f.advanceTime(1100 * time.Millisecond)
+	f.sendDispatch(3, withLentPrompt(0))
+	f.advanceTime(1800 * time.Millisecond)
+	assert.Equal(t, []uint64{1, 2}, f.started)
+	f.advanceTime(200 * time.Millisecond)
+	assert.Equal(t, []uint64{1, 2, 3}, f.started)
+}
+
 func TestLongConformingPromptLeavesAStreamItsTokenRate(t *testing.T) {
 	knownbug.ExpectFailure(t, "started without credit", func(t *testing.T) {
 		f := newBatchingFixture()
 		f.sendDispatch(1, withPrompt(0), func(d *protocol.Dispatch) { d.Assignment.TokenInterval = 100 * time.Millisecond })
 		f.host.HandleFirstToken(f.now, f.jobs[1])
-		f.tokenCounts[1] = 30
-		f.sendDispatch(2, withRejectEarly, withPrompt(3*time.Second), withDeadline(4*time.Second))
+		f.tokenCounts[1] = 10
+		f.sendDispatch(2, withPrompt(3*time.Second), withDeadline(4*time.Second))
 		f.advanceTime(2 * time.Second)
 		assert.NotContains(t, f.started, uint64(2), "a prompt of 3 s started without credit")
 	})
