@@ -9,6 +9,7 @@ package affinity
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -16,7 +17,10 @@ import (
 
 const (
 	// balanceInterval is the time between two measurements of the load.
-	balanceInterval = 100 * time.Millisecond
+	balanceInterval = 50 * time.Millisecond
+	// A load follows a higher measurement by riseShare, and a lower one by fallShare. A process that another starves
+	// uses less time than it needs, and would otherwise seem to fit beside that one.
+	riseShare, fallShare = 3.0 / 4, 1.0 / 16
 	// maxImbalance is how far a core's load may exceed the mean before a process is moved, in cores.
 	maxImbalance = 0.12
 	// loadPerWeight is added to the measured load for each unit of weight, in cores.
@@ -29,8 +33,14 @@ type process struct {
 	// core indexes Balancer.sharedCores. appliedCore is the last one that was set, or -1.
 	core, appliedCore int
 	cpuTime           time.Duration
-	// load is a moving average, in cores.
-	load float64
+	// load is a moving average, in cores. It counts no measurement as less than minLoad.
+	load, minLoad float64
+}
+
+// recordLoad takes the cores that the process has used since the last call.
+func (p *process) recordLoad(cores float64) {
+	change := max(cores, p.minLoad) + loadPerWeight*float64(p.weight) - p.load
+	p.load += max(change*riseShare, change*fallShare)
 }
 
 // Balancer divides the cores that the calling process may use. It is safe for concurrent use.
@@ -46,7 +56,7 @@ type Balancer struct {
 // It returns nil if either part of the cores would have fewer than two.
 func Start(ctx context.Context, reservedFraction float64) *Balancer {
 	cores := listCores()
-	reservedCount := int(reservedFraction * float64(len(cores)))
+	reservedCount := int(math.Ceil(reservedFraction * float64(len(cores))))
 	if min(reservedCount, len(cores)-reservedCount) < 2 {
 		return nil
 	}
@@ -73,12 +83,26 @@ func (b *Balancer) Pin(pid, weight int) {
 	}
 }
 
+// SetMinLoad reserves cores for a pinned process, whose load is about to rise.
+func (b *Balancer) SetMinLoad(pid int, cores float64) {
+	if b == nil {
+		return
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, p := range b.processes {
+		if p.pid == pid {
+			p.minLoad = min(cores, 1)
+		}
+	}
+}
+
 func (b *Balancer) balanceProcesses(elapsed time.Duration) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.processes = slices.DeleteFunc(b.processes, func(p *process) (hasExited bool) {
 		cpuTime, err := readCPUTime(p.pid)
-		p.load += (float64(cpuTime-p.cpuTime)/float64(elapsed) + loadPerWeight*float64(p.weight) - p.load) / 2
+		p.recordLoad(min(float64(cpuTime-p.cpuTime)/float64(elapsed), 1)) // The first difference includes the start.
 		p.cpuTime = cpuTime
 		return err != nil
 	})

@@ -48,3 +48,12 @@ func TestAssignmentIsBalancedAndStable(t *testing.T) {
 		require.Equal(t, totals, sumLoads(processes, coreCount))
 	}
 }
+
+func TestStarvedProcessLeavesItsCore(t *testing.T) {
+	starved, greedy := &process{load: 0.3}, &process{load: 0.3}
+	processes := []*process{starved, greedy, {load: 0.3, core: 1}, {load: 0.3, core: 1}}
+	starved.recordLoad(0.02)
+	greedy.recordLoad(0.98)
+	assignCores(processes, 2)
+	require.NotEqual(t, greedy.core, starved.core)
+}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/floorguard/floorguard/internal/cli/clusterfile"
 	"github.com/floorguard/floorguard/internal/net/pki"
@@ -22,7 +23,7 @@ import (
 const (
 	oversubscriptionThreshold = 48
 	oversubscribedNiceValue   = 10
-	guardCoreFraction         = 0.19
+	guardCoreFraction         = 0.125
 )
 
 // The usual ratios between the loads of pinned processes.
@@ -31,6 +32,10 @@ const (
 	workerWeight  = 2
 	clientWeight  = 4
 )
+
+// generatorRequestTime is the CPU time that is reserved for each planned request of a generator. A generator has the
+// higher priority, so a rise of its load would starve the gateways on its core until they are moved.
+const generatorRequestTime = 30 * time.Microsecond
 
 // tuneOversubscribedCluster changes options if the cluster oversubscribes this machine, and records each change
 // for the report, since a deployed cluster has none of them. Processes are balanced over the cores until ctx ends.

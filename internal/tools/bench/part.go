@@ -143,6 +143,7 @@ func (b *Bench) runGeneratorProcess(ctx context.Context, index int, report func(
 		}
 	}
 	for decoder, progress := json.NewDecoder(output), (generator.Progress{}); decoder.Decode(&progress) == nil; {
+		b.balancer.SetMinLoad(command.Process.Pid, progress.PlannedRate*generatorRequestTime.Seconds())
 		report(progress)
 		progress.TokenGaps = nil // Decode would add to the map.
 	}

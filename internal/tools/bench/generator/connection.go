@@ -98,7 +98,7 @@ func (g *generator) closeSurplus() bool {
 			return true
 		}
 	}
-	g.nextSurplusSearch = g.tickTime + tick
+	g.nextSurplusSearch = g.tickTime + g.tick
 	return false
 }
 

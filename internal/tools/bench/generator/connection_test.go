@@ -50,7 +50,7 @@ func TestUntrustedCertificateEndsTheRun(t *testing.T) {
 	server := httptest.NewTLSServer(nil)
 	defer server.Close()
 	err := Run(t.Context(), Config{
-		Scenario: &scenario.Scenario{Client: scenario.Client{Connections: 1}},
+		Scenario: &scenario.Scenario{Client: scenario.Client{Connections: 1}, Phases: make([]scenario.Phase, 1)},
 		Run: &history.Run{
 			Start: time.Now().Add(time.Second).UnixMicro(), Phases: []history.Phase{{Seconds: 60}}, Generators: 1,
 		},

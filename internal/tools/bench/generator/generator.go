@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/base/cputime"
@@ -26,8 +27,10 @@ import (
 )
 
 const (
-	// tick is the resolution of the schedule, in microseconds.
-	tick = 500
+	// A tick is the resolution of the schedule, in microseconds. A generator that reaches busyRate requests a second
+	// has busyTick, which saves a sixth of its CPU time.
+	lightTick, busyTick = 500, 1000
+	busyRate            = 5000
 	// maxSendsPerPoll bounds a run of sends, so that a burst does not delay the reading of responses.
 	maxSendsPerPoll = 128
 	sweepInterval   = history.Second / 4
@@ -62,10 +65,12 @@ type Progress struct {
 	Refused int `json:"refused"`
 	Failed  int `json:"failed"`
 	// Open is the number of attempts that are in flight or scheduled at the end of the second.
-	Open               int               `json:"open"`
-	MaxLagMicroseconds uint32            `json:"max_lag_us"`
-	CPUSeconds         float64           `json:"cpu_seconds"`
-	TokenGaps          history.TokenGaps `json:"token_gaps,omitempty"`
+	Open               int     `json:"open"`
+	MaxLagMicroseconds uint32  `json:"max_lag_us"`
+	CPUSeconds         float64 `json:"cpu_seconds"`
+	// PlannedRate is the highest mean requests a second of the next two seconds.
+	PlannedRate float64           `json:"planned_rate"`
+	TokenGaps   history.TokenGaps `json:"token_gaps,omitempty"`
 }
 
 func (p *Progress) count(attempt *history.Attempt) {
@@ -103,6 +108,7 @@ type generator struct {
 	// created anchors the monotonic clock to the wall clock; tickTime is the start of the current iteration.
 	created                 time.Time
 	tickTime, drainDeadline int64
+	tick                    int64
 
 	// isBatching says that the workers have a prefix cache, and choose the length of an output.
 	isBatching bool
@@ -153,6 +159,10 @@ func Run(ctx context.Context, config Config) (err error) {
 	); err != nil {
 		return err
 	}
+	g.tick = lightTick
+	if slices.ContainsFunc(g.schedule.PhaseRates, func(rate float64) bool { return rate >= busyRate }) {
+		g.tick = busyTick
+	}
 	if late := g.getTime() - config.Run.Start; late > 0 {
 		return fmt.Errorf("the run's start time passed %s ago", time.Duration(late)*time.Microsecond)
 	}
@@ -201,8 +211,8 @@ func (g *generator) openConnections(ctx context.Context) error {
 
 // alignToTick rounds a time up to this generator's ticks, which are staggered against the others'.
 func (g *generator) alignToTick(at int64) int64 {
-	offset := int64(g.config.Index * tick / g.config.Run.Generators)
-	return (at-offset+tick-1)/tick*tick + offset
+	offset := int64(g.config.Index) * g.tick / int64(g.config.Run.Generators)
+	return (at-offset+g.tick-1)/g.tick*g.tick + offset
 }
 
 func (g *generator) runLoop(ctx context.Context) error {
@@ -270,6 +280,11 @@ func (g *generator) runDueTimers() bool {
 func (g *generator) reportProgress() {
 	cpu := cputime.Get()
 	g.progress.CPUSeconds, g.reportedCPU = (cpu - g.reportedCPU).Seconds(), cpu
+	for _, at := range [...]int64{g.tickTime, g.tickTime + history.Second} {
+		if at < g.config.Run.GetEnd() {
+			g.progress.PlannedRate = max(g.progress.PlannedRate, g.schedule.PhaseRates[g.config.Run.FindPhase(at)])
+		}
+	}
 	g.config.ReportProgress(g.progress)
 	g.progress = Progress{Second: g.progress.Second + 1, Open: g.progress.Open}
 }

@@ -93,6 +93,9 @@ func (h *streamHeap) Pop() any {
 
 // Schedule yields one generator's requests in order of time.
 type Schedule struct {
+	// PhaseRates has the generator's mean requests a second in each phase.
+	PhaseRates []float64
+
 	streams        streamHeap
 	random         *rand.Rand
 	nextNumber     uint64
@@ -109,6 +112,7 @@ func NewSteeredSchedule(
 	s *scenario.Scenario, generator, generatorCount, gatewayCount int, steering *Steering,
 ) (*Schedule, error) {
 	schedule := &Schedule{
+		PhaseRates: make([]float64, len(s.Phases)),
 		random:     rand.New(rand.NewPCG(s.Seed, math.MaxUint64-uint64(generator))),
 		nextNumber: uint64(generator), generatorCount: generatorCount,
 	}
@@ -170,6 +174,13 @@ func NewSteeredSchedule(
 			}
 			rank = generator/s.Client.Generators*count + offset
 			stream.stride = generatorCount / s.Client.Generators * count
+		}
+		for phase := range s.Phases {
+			schedule.PhaseRates[phase] += tenant.RateRPS * s.Phases[phase].GetMultiplier(
+				tenant.Group.Name,
+			) / float64(
+				stream.stride,
+			)
 		}
 		if stream.skipArrivals((rank+index)%stream.stride + 1) {
 			heap.Push(&schedule.streams, stream)
