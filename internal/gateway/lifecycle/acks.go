@@ -156,7 +156,9 @@ func (w *WorkerClient) queueFinalAck(final DeferredAck) {
 		w.sendFinalAck(&final)
 	} else {
 		final.session.settlements.add(final)
-		w.nextTick = min(w.nextTick, w.now+busyTickInterval)
+		if final.session.settlements.isDue {
+			w.nextTick = min(w.nextTick, w.now+busyTickInterval)
+		}
 	}
 }
 

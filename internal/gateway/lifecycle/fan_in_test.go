@@ -87,7 +87,7 @@ func TestGatewayReturnsToAFailingRelayLessAndLessOften(t *testing.T) {
 	}
 }
 
-func TestUnusedGuardsOfLargeClusterArePingedLessOften(t *testing.T) {
+func TestGuardsOfLargeClusterArePingedLessOftenUnlessSilent(t *testing.T) {
 	h := newHarness(t, 1, RouteDirect)
 	h.addGuards(20)
 	h.runFor(2 * settleTime)
@@ -98,8 +98,13 @@ func TestUnusedGuardsOfLargeClusterArePingedLessOften(t *testing.T) {
 			pingTimes[guard] = append(pingTimes[guard], guard.pingedAt)
 		}
 	}
-	assert.InDelta(t, 16, len(slices.Compact(pingTimes[h.sessions[0].route])), 1)
+	assert.InDelta(t, 4, len(slices.Compact(pingTimes[h.sessions[0].route])), 1)
 	assert.InDelta(t, 4, len(slices.Compact(pingTimes[h.guards[20]])), 1)
+
+	route := h.sessions[0].route
+	h.paused[route] = true
+	h.runFor(idleHeartbeatInterval + idleTickInterval)
+	assert.NotZero(t, route.silentSince, "a route that stops delivering must be pinged")
 }
 
 func TestIdleGatewayHasNoTimerBetweenCatalogs(t *testing.T) {
@@ -113,4 +118,15 @@ func TestIdleGatewayHasNoTimerBetweenCatalogs(t *testing.T) {
 	assert.LessOrEqual(t, len(h.batches), 45)
 	h.Submit(h.time, newRequest(assuredTenant))
 	assert.LessOrEqual(t, h.Advance(h.time)-h.time, lightTickInterval)
+}
+
+func TestFewRunningRequestsNeedFewTicks(t *testing.T) {
+	h := newHarness(t, 1, RouteAuto)
+	h.startRunning(newRequest(assuredTenant))
+	h.runFor(h.Advance(h.time) - h.time)
+	assert.Equal(t, lightTickInterval, h.getTickInterval())
+	for range minBusyRequests {
+		h.submit(newRequest(assuredTenant))
+	}
+	assert.Equal(t, busyTickInterval, h.getTickInterval())
 }

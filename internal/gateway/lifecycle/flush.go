@@ -25,7 +25,7 @@ const (
 // needsHeartbeat reports whether the session's heartbeat is due within lead.
 func (m *Machine) needsHeartbeat(s *session, lead time.Duration) bool {
 	interval := protocol.SessionHeartbeatInterval - lightTickInterval
-	if s.first == nil && len(s.settlements.acks) == 0 && s.synchronized && !s.isStalled() {
+	if s.first == nil && (len(s.settlements.acks) == 0 || !m.refusesRequests) && s.synchronized && !s.isStalled() {
 		interval = idleHeartbeatInterval - lightTickInterval
 	}
 	return s.open && m.now+lead-s.lastSentAt >= interval && m.needsSession(s)

@@ -88,7 +88,7 @@ func (g *GuardClient) returnToCell() {
 // HandleCatalog takes a snapshot or a change, whose lists it may retain.
 func (g *GuardClient) HandleCatalog(now time.Duration, guard *Guard, change *catalog.Change, isSnapshot bool) {
 	g.setTime(now)
-	g.guardFrameAt = g.uptime
+	g.guardFrameAt, guard.deliveredAt = g.uptime, g.uptime
 	f := &g.follower
 	// Without a snapshot that outlasted snapshotTimeout, each later subscription would ask for another one.
 	isNeededSnapshot := isSnapshot && change.Version > g.catalog.Version && !g.isFresh()

@@ -67,6 +67,8 @@ type Guard struct {
 	pingedAt, answeredPing time.Duration
 	// silentSince is the uptime of the oldest unanswered Ping, or 0.
 	silentSince time.Duration
+	// deliveredAt is the uptime of the last catalog, or of the last reply in a session on this route.
+	deliveredAt time.Duration
 	// partialFrameAt is the uptime of the last HandlePartialFrame.
 	partialFrameAt time.Duration
 	// subscribedAt is the time of the last Subscribe.
@@ -211,10 +213,15 @@ func (g *GuardClient) tickGuards() {
 			g.markDisconnected(guard)
 		case g.now-guard.pingedAt >= unusedInterval,
 			g.uptime-g.guardFrameAt >= isolationPingDelay && guard.silentSince == 0 && g.isInUse(guard),
-			g.now-guard.pingedAt >= interval && (!g.isSettled(guard) || g.isInUse(guard)):
+			g.now-guard.pingedAt >= interval && (!g.isSettled(guard) || g.isInUse(guard) && !g.isDelivering(guard)):
 			g.pingGuard(guard)
 		}
 	}
+}
+
+// isDelivering reports whether recent catalogs or replies show that the guard is alive, as a pong would.
+func (g *GuardClient) isDelivering(guard *Guard) bool {
+	return g.uptime-guard.deliveredAt < idleHeartbeatInterval
 }
 
 func (g *GuardClient) isInUse(guard *Guard) bool {

@@ -188,7 +188,7 @@ func (m *Machine) HandleReply(now time.Duration, reply *protocol.ShardReply) {
 	}
 	s.replyCount++
 	m.applyFanIn(s, reply.FanIn)
-	s.repliedAt = m.uptime
+	s.repliedAt, s.route.deliveredAt = m.uptime, m.uptime
 	s.failureCount = 0
 	s.resetCount = 0
 	s.search.endSilence()

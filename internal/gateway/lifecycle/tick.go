@@ -8,8 +8,10 @@ import (
 // A wake-up costs more than a request, so ticks are only as frequent as the timeouts that can expire need.
 const (
 	busyTickInterval = 10 * time.Millisecond
-	// lightTickInterval precedes the first tick of a request, and applies while the gateway is degraded.
+	// lightTickInterval applies while the gateway is degraded, and to fewer than minBusyRequests that only wait for
+	// their leaders or workers.
 	lightTickInterval = 25 * time.Millisecond
+	minBusyRequests   = 8
 	// idleTickInterval applies without requests. Each catalog also causes a tick, and they are
 	// 100 ms apart, so this timer expires only if one is late.
 	idleTickInterval = 120 * time.Millisecond
@@ -64,14 +66,20 @@ func (m *Machine) runTick() {
 
 func (m *Machine) getTickInterval() time.Duration {
 	switch {
-	case m.requests.count > 0 || slices.ContainsFunc(m.sessions, m.isRecovering) || !m.isSettled():
+	case m.requests.count >= minBusyRequests || len(m.waiting) > 0 || slices.ContainsFunc(m.sessions, m.needsBusyTicks):
 		return busyTickInterval
 	// Frequent ticks measure the stalls of a starved gateway, which may get no traffic.
-	case !m.isFresh() || m.now-m.delay.stalledAt < delayPeakTime:
+	case m.requests.count > 0 || !m.isFresh() || m.now-m.delay.stalledAt < delayPeakTime:
 		return lightTickInterval
 	default:
 		return idleTickInterval
 	}
+}
+
+// needsBusyTicks reports whether the session is recovering, holds requests back, or has a settlement that is due.
+func (m *Machine) needsBusyTicks(s *session) bool {
+	return m.isRecovering(s) || len(s.holdingGates)+len(s.pending.bestEffort)+len(s.pending.lookups) > 0 ||
+		!s.restatement.isComplete() || s.settlements.isDue
 }
 
 // isRecovering reports whether the session is closed, or its route may soon count as silent.
