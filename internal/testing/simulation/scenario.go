@@ -91,6 +91,8 @@ type Scenario struct {
 	TenantCount, BestEffortRPS int
 	// The tenants of each of the first SubsetShardCount shards use only the gateways of their cell.
 	SubsetShardCount int
+	// ShardStride is the distance between the first guards of two consecutive shards, by default 1.
+	ShardStride int
 	// LoadFactors are the multiples of its floor, or of BestEffortRPS, that a tenant may offer in a second.
 	LoadFactors                            []float64
 	AdversarialClients, AdversarialLearner bool
@@ -246,6 +248,7 @@ func NewLargeScenario(requestsPerSecond int) Scenario {
 		GuardCount:   36,
 		VoterCount:   3,
 		ShardCount:   12,
+		ShardStride:  3,
 		GatewayCount: 640,
 		WorkerCount:  20_000,
 		NetworkDelay: 750 * time.Microsecond,

@@ -181,8 +181,9 @@ func (s *simulation) bootstrapGuards() {
 	}
 	for id := range protocol.ShardID(s.ShardCount) {
 		placement := catalog.Shard{ID: id}
+		first := s.VoterCount + int(id)*max(s.ShardStride, 1)
 		for position := range s.VoterCount {
-			placement.Replicas = append(placement.Replicas, ids[(s.VoterCount+int(id)+position)%len(ids)])
+			placement.Replicas = append(placement.Replicas, ids[(first+position)%len(ids)])
 		}
 		genesis.Shards = append(genesis.Shards, placement)
 		bootstrap(id.Group(), placement.Replicas, nil, nil)
