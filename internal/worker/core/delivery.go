@@ -49,6 +49,8 @@ func (h *Host) appendEvents(now protocol.Time, job *Job, events []byte, isConten
 	stream := job.stream
 	offset := stream.GetLength()
 	if offset+len(events) > h.limits.MaxOutputBytes {
+		h.pushWaitingEvents(now, job)
+		job.requestDeliveredBytes(nil) // The timeout may precede the executor's stop.
 		h.cancelJob(now, job, protocol.CodeOutputTooLarge)
 		return
 	}

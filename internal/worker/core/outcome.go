@@ -87,7 +87,8 @@ func (h *Host) Complete(now protocol.Time, job *Job, completion Completion) {
 		worker.promptJob = nil
 	}
 	job.setTokens(completion.Tokens)
-	if job.isEndedByOutput() && job.phase != phaseAborted {
+	isAsking := outcome.Cause == protocol.CodeOutputTooLarge && job.pendingAckCount > 0
+	if job.isEndedByOutput() && job.phase != phaseAborted && !isAsking {
 		job.requestDeliveredBytes(body)
 	}
 	switch {

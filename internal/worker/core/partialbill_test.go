@@ -92,3 +92,20 @@ func TestStreamIsBilledAtItsTimeoutOnlyIfItIsStillGenerating(t *testing.T) {
 		require.Equal(t, isGenerating, f.Results[1].Outcome.Billed)
 	}
 }
+
+func TestOversizedStreamIsBilledIfItsExecutorOutlastsTheTimeout(t *testing.T) {
+	const event = "data: x\n\n"
+	limits := core.NewDefaultLimits()
+	limits.MaxOutputBytes = 5 * len(event)
+	f := newFixture(limits, 1, time.Second)
+	f.sendDispatch(1)
+	for count := range uint32(6) {
+		f.host.Emit(f.now, f.jobs[1], []byte(event), core.Tokens{Prompt: 7, Completion: count + 1})
+	}
+	f.AnswerAckRequests(f.now, f.host)
+	f.advanceTime(time.Hour)
+	outcome := f.Results[1].Outcome
+	require.Equal(t, protocol.CodeOutputTooLarge, outcome.Cause)
+	require.True(t, outcome.Billed)
+	require.EqualValues(t, 5, outcome.CompletionTokens)
+}
