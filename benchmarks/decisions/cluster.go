@@ -96,7 +96,7 @@ func (c *cluster) getLeader(group uint32) protocol.Leader {
 }
 
 func (c *cluster) followGuard(conn *transport.Conn) {
-	conn.Send(protocol.FrameSubscribe, transport.Raw(nil))
+	conn.Send(protocol.FrameSubscribe, new(protocol.Subscribe))
 	current := new(catalog.Catalog)
 	for {
 		frame, payload, err := conn.Read()

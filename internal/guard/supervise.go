@@ -185,6 +185,7 @@ func (n *Node) reviewLeadership(host *shardHost, current *catalog.Catalog, succe
 		GetStealPercent: n.peers.getStealPercent,
 	}
 	n.speed.useMeter(func(meter *routing.SpeedMeter) { state.Speed = meter.GetSpeed() })
+	leadership.SetProcessShare(state.Speed.BusyShare)
 	successor, reason := host.handover.ChooseSuccessor(&state)
 	if reason == routing.ReasonSlowLeader {
 		n.speed.useMeter(func(meter *routing.SpeedMeter) { meter.LimitReportedRate(state.Monotonic) })

@@ -76,7 +76,15 @@ func (c *sendCredit) getLookupLimit(attemptCount int) int {
 	return max(c.granted/reservedLookupDivisor, minLookupLimit) + lookupsPerCredit*max(c.getAttemptRoom()-attemptCount, 0)
 }
 
-// getDelay returns ShardRequest.QueueDelay.
+// getQueueDelay returns ShardRequest.QueueDelay.
+func (s *session) getQueueDelay(uptime time.Duration) time.Duration {
+	if delay := s.credit.getDelay(uptime); delay > 0 {
+		return max(delay-s.route.networkDelay, time.Microsecond)
+	}
+	return 0
+}
+
+// getDelay returns the latest round trip, or the age of the oldest unacknowledged batch if that is longer.
 func (c *sendCredit) getDelay(uptime time.Duration) time.Duration {
 	if c.delay == 0 || len(c.batches) == 0 {
 		return c.delay
@@ -116,15 +124,18 @@ func (m *Machine) addRequestsToBatch(s *session, room *int) (used creditUse) {
 	if !s.isStalled() {
 		attemptRoom = min(s.credit.getAttemptRoom(), *room)
 	}
-	heldRoom := attemptRoom
+	if !m.isRouteSilent(s) {
+		used.attemptCount = s.countBurstAttempts()
+	}
+	heldRoom := attemptRoom - used.attemptCount
 	if s.sentCount%bestEffortTurnInterval == 0 {
 		heldRoom -= len(pending.bestEffort)
 	}
-	used.attemptCount = s.holdingGates.releaseInTurn(heldRoom, m.restateRequest)
+	used.attemptCount += s.holdingGates.releaseInTurn(heldRoom, m.restateRequest)
 	if !m.isRouteSilent(s) {
 		m.addListToBatch(s, &pending.inFloor, *room, room)
 	}
-	used.attemptCount += m.addListToBatch(s, &pending.bestEffort, attemptRoom-used.attemptCount, room)
+	used.attemptCount += m.addListToBatch(s, &pending.bestEffort, max(attemptRoom-used.attemptCount, 0), room)
 
 	// Each kind of lookup leaves the other half of the room, if that has any waiting.
 	lookupRoom := min(s.credit.getLookupRoom(used.attemptCount), *room)
@@ -138,6 +149,20 @@ func (m *Machine) addRequestsToBatch(s *session, room *int) (used creditUse) {
 	used.lookupCount += len(queries)
 	*room -= len(queries)
 	return used
+}
+
+// countBurstAttempts returns how many waiting in-floor attempts belong to gates that hold more. They need no credit,
+// but use it, so that best-effort attempts yield to a burst before it shows in the round trip.
+func (s *session) countBurstAttempts() (count int) {
+	if len(s.holdingGates) == 0 {
+		return 0
+	}
+	for _, request := range s.pending.inFloor {
+		if request.gate != nil && request.gate.isListed {
+			count++
+		}
+	}
+	return count
 }
 
 // addListToBatch moves up to maxCount requests from list to m.batch, subtracts their count from *room, and returns it.

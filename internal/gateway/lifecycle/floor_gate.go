@@ -18,8 +18,11 @@ import (
 // The limit is higher if the floor would otherwise not fill before the held requests time out.
 
 const (
-	// A gateway's part of the burst is minGateBurst plus burstShareMultiple times its share of the previous window.
-	minGateBurst, burstShareMultiple = 2, 3
+	// A gateway's part of the burst is minGateBurst plus its share of the previous window. A larger burst takes the
+	// session's credit.
+	minGateBurst = 2
+	// A contract that has flooded starts the next window with that part over floodingBurstDivisor.
+	floodingBurstDivisor = 3
 	// maxExcessCount is the lead of other answers over conforming ones at which a contract counts as flooding.
 	maxExcessCount = 3
 	// A gate aims to fill the floor while timeoutReserveShare of DecisionTimeout is left to its oldest request, and
@@ -109,11 +112,10 @@ func (gates floorGates) getGate(attempt *protocol.Attempt, contract *catalog.Con
 	if previous := gates[gateKey{key.poolKey, key.window - 1}]; previous != nil {
 		assuredCount := previous.progress.assuredCount
 		if usedCount := previous.progress.usedCount; usedCount > 0 {
-			gate.burst = min(burst, minGateBurst+burstShareMultiple*burst*assuredCount/usedCount)
+			gate.burst = min(burst, minGateBurst+burst*assuredCount/usedCount)
 		}
 		gate.wasFlooding = previous.isFlooding
-		// A contract that flooded gets only the burst that it is likely to send here.
-		likelyBurst := min(previous.conformingCount, gate.burst/burstShareMultiple)
+		likelyBurst := min(previous.conformingCount, gate.burst/floodingBurstDivisor)
 		gate.rate, gate.margin = assuredCount, min(max(previous.margin, likelyBurst), gate.burst)
 	}
 	gates[key] = gate

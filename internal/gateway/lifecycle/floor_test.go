@@ -182,5 +182,8 @@ func TestRetryWhoseKeyIsFoundPrecedesTheAttemptsThatWaitForCredit(t *testing.T) 
 	retry.OverBudget = true
 	b.update(b.submit(retry), protocol.Update{State: protocol.StateClosed})
 	require.Greater(t, len(b.sessions[0].pending.bestEffort), 100)
-	require.Same(t, retry, b.sessions[0].pending.bestEffort[0])
+	oldest := b.sessions[0].pending.bestEffort[0]
+	b.runFor(maxFlushInterval)
+	require.True(t, retry.Attempt.Resent, "it needs none of the attempts' credit")
+	require.False(t, oldest.Attempt.Resent)
 }

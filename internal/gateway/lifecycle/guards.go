@@ -65,6 +65,8 @@ type Guard struct {
 	usableAt, replacedAt, neededUntil time.Duration
 	// pingedAt is the time of the last Ping; answeredPing is that of the last one answered.
 	pingedAt, answeredPing time.Duration
+	// networkDelay is the shortest round trip of a ping on this connection.
+	networkDelay time.Duration
 	// silentSince is the uptime of the oldest unanswered Ping, or 0.
 	silentSince time.Duration
 	// deliveredAt is the uptime of the last catalog, or of the last reply in a session on this route.
@@ -139,6 +141,9 @@ func (g *GuardClient) HandlePong(now time.Duration, guard *Guard, pong *protocol
 	if pong.Sent != 0 && guard.connected {
 		if !guard.isResponsive(g.uptime) || pong.Time == 0 || pong.Time.Sub(pong.CatalogTime) > catalogSilenceTimeout {
 			guard.settledAt = now + settleTime
+		}
+		if guard.answeredPing == 0 || now-pong.Sent < guard.networkDelay {
+			guard.networkDelay = now - pong.Sent
 		}
 		guard.answeredPing, guard.silentSince = pong.Sent, 0
 		// In-floor attempts may have waited for this pong.

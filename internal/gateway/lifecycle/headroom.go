@@ -25,6 +25,11 @@ const (
 	priorWaitCount = 4
 	// workDecayTime is the time constant of the work, and the least time in which the limit changes by a factor of e.
 	workDecayTime = 100 * time.Millisecond
+	// A stall leaves a queue that drains by itself. A queue is standing once the pressure has exceeded 1 for
+	// standingTime, and until it has not for standingGap. Before that, the limit is at least usualWorkMultiple times the
+	// mean work of usualWorkTime, which stops a flood but not the usual load.
+	standingTime, standingGap        = 150 * time.Millisecond, 300 * time.Millisecond
+	usualWorkMultiple, usualWorkTime = 2, time.Second
 	// From minSharedPressure on, a gateway checks in each contentionCheckInterval whether it competes for cores.
 	minSharedPressure       = 0.5
 	contentionCheckInterval = 100 * time.Millisecond
@@ -71,7 +76,9 @@ func (w *waitMeter) getPressure(now time.Duration) float64 {
 type headroomController struct {
 	// contractWaits has the requests that may be in-floor, and allWaits every request.
 	contractWaits, allWaits waitMeter
-	work                    decayingSum
+	work, usualWork         decayingSum
+	// pressureTime is the time for which this gateway's own pressure has exceeded 1, without its stalls.
+	pressureTime, standingUntil time.Duration
 	// limit is 0 while there is none. workByTenant is kept only under a limit.
 	limit        float64
 	workByTenant map[protocol.TenantID]decayingSum
@@ -103,11 +110,14 @@ func (m *Machine) updateWorkLimit() {
 	}
 	urgentPressure := max(
 		c.contractWaits.getPressure(m.now),
-		float64(c.hostPressure.Get(m.now))/protocol.PressureScale,
 		min(float64(m.outputDelay)/float64(MaxOutputDelay), maxWaitPressure),
 	)
 	pressure := max(urgentPressure, c.allWaits.getPressure(m.now))
+	c.detectStandingQueue(m.now, elapsed, pressure)
+	hostPressure := float64(c.hostPressure.Get(m.now)) / protocol.PressureScale
+	urgentPressure, pressure = max(urgentPressure, hostPressure), max(pressure, hostPressure)
 	work := c.work.decayTo(m.now, workDecayTime)
+	usualWork := c.usualWork.decayTo(m.now, usualWorkTime) / float64(usualWorkTime/workDecayTime)
 	if pressure <= 1 && c.limit == 0 {
 		return
 	}
@@ -119,6 +129,9 @@ func (m *Machine) updateWorkLimit() {
 		c.limit = min(cmp.Or(c.limit, effectiveLimit), effectiveLimit)
 	}
 	c.limit = max(c.limit*math.Exp(max(1-pressure, -1)*float64(elapsed)/float64(workDecayTime)), minLimit)
+	if m.now >= c.standingUntil && hostPressure == 0 {
+		c.limit = max(c.limit, usualWorkMultiple*usualWork)
+	}
 	if pressure <= 1 && c.limit > releaseFactor*max(work, minLimit) {
 		c.limit, c.workByTenant = 0, nil
 	} else if m.now >= c.nextExpiry {
@@ -129,13 +142,24 @@ func (m *Machine) updateWorkLimit() {
 	}
 }
 
+func (c *headroomController) detectStandingQueue(now, elapsed time.Duration, pressure float64) {
+	if pressure <= 1 {
+		c.pressureTime = 0
+		return
+	}
+	c.pressureTime += min(elapsed, waitMeanTime)
+	if c.pressureTime >= standingTime || now < c.standingUntil {
+		c.standingUntil = now + standingGap
+	}
+}
+
 // getSharedPressure returns ShardRequest.Pressure. A gateway with mostly in-floor requests has little to shed, and the
 // scheduler gives it no more time than its neighbors. If it is merely busy, or stopped by a hypervisor, their shedding
 // would not help it.
 func (m *Machine) getSharedPressure() protocol.Pressure {
 	c := &m.headroom
 	pressure := c.contractWaits.getPressure(m.now)
-	if pressure < minSharedPressure || m.config.MeasureContention == nil {
+	if pressure < minSharedPressure || m.now >= c.standingUntil || m.config.MeasureContention == nil {
 		return 0
 	}
 	if m.now >= c.nextContentionCheck {
@@ -165,5 +189,6 @@ func (m *Machine) takeHeadroom(tenant protocol.TenantID, byteCount int) bool {
 		c.workByTenant[tenant] = own
 	}
 	c.work.value += cost
+	c.usualWork.value += cost
 	return true
 }

@@ -65,14 +65,16 @@ func (m *Machine) shedStaleLookups(s *session) {
 	})
 	if !wasStanding && m.hasStandingLookupBacklog(s) { // The limit now applies, also to those that began without it.
 		for _, request := range waiting {
-			request.releaseQuota()
+			if request.lookup == lookupPending {
+				request.releaseQuota()
+			}
 		}
 	}
 	// Without a standing backlog, an old lookup has waited for an outage, and its answer is guard_unavailable.
-	isBacklogAtFault := s.credit.getDelay(m.uptime) <= wait && m.hasStandingLookupBacklog(s)
+	isBacklogAtFault := m.hasStandingLookupBacklog(s)
 	s.pending.lookups = slices.DeleteFunc(waiting, func(request *Request) bool {
-		if isStale := isBacklogAtFault && request.deadline-m.now <= wait; !isStale &&
-			(request.quota != nil || m.startKeyLookup(request)) {
+		isStale := isBacklogAtFault && request.deadline-m.now <= wait
+		if request.lookup == lookupFound || !isStale && (request.quota != nil || m.startKeyLookup(request)) {
 			return false
 		}
 		request.lookup = lookupNone // Its key stays unchecked.

@@ -317,7 +317,7 @@ func (m *Machine) sendBatch(s *session) {
 	batch.Delay = m.delay.peak
 	batch.Host, batch.Pressure = m.config.Host, m.getSharedPressure()
 	batch.RoundTrip = s.roundTrip
-	batch.QueueDelay, batch.Demand = s.credit.getDelay(m.uptime), s.getDemand(used)
+	batch.QueueDelay, batch.Demand = s.getQueueDelay(m.uptime), s.getDemand(used)
 	s.isRelayed = s.route.member != m.Guards.routes.leaders[s.shard].Member
 	batch.Synchronized, batch.IsRelayed = s.synchronized, s.isRelayed
 	m.output.SendToGuard(s.route, protocol.FrameShardRequest, batch)
@@ -330,7 +330,8 @@ func (m *Machine) sendBatch(s *session) {
 // hasAttemptToResend reports whether an attempt that may hold a ticket from an earlier epoch waits for credit.
 func (s *session) hasAttemptToResend() bool {
 	isResent := func(request *Request) bool { return request.phase == phaseUndecided && request.Attempt.Resent }
-	return slices.ContainsFunc(s.pending.inFloor, isResent) || slices.ContainsFunc(s.pending.bestEffort, isResent)
+	return slices.ContainsFunc(s.pending.inFloor, isResent) || slices.ContainsFunc(s.pending.bestEffort, isResent) ||
+		slices.ContainsFunc(s.pending.lookups, isResent)
 }
 
 func (m *Machine) findLowestUndecided() uint64 {

@@ -169,7 +169,7 @@ func (m *Machine) shedStaleAttempts(s *session) {
 		if request.phase != phaseUndecided || request.session != s {
 			continue
 		}
-		if request.Attempt.Resent || request.lookup != lookupNone || m.now-request.ReceivedAt <= 2*wait {
+		if request.Attempt.Resent || m.now-request.ReceivedAt <= 2*wait {
 			return
 		}
 		s.backloggedUntil = m.now + wait

@@ -125,8 +125,8 @@ func (m *Machine) restateRequest(request *Request) {
 		enqueue(m, s, &s.pending.queries, query)
 	case request.lookup == lookupPending:
 		enqueue(m, s, &s.pending.lookups, request)
-	case request.lookup == lookupFound && s.open: // It has waited for its lookup already.
-		s.pending.bestEffort, m.hasPendingItems = slices.Insert(s.pending.bestEffort, 0, request), true
+	case request.lookup == lookupFound && s.open: // It has waited already, and a duplicate costs no more.
+		s.pending.lookups, m.hasPendingItems = slices.Insert(s.pending.lookups, 0, request), true
 	case request.quota != nil:
 		enqueue(m, s, &s.pending.bestEffort, request)
 	default:

@@ -1,89 +1,141 @@
-package shard_test
+package shard
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/floorguard/floorguard/internal/guard/shard"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
-// targetDelay is that of the fixture's long deadline.
-const targetDelay = 100 * time.Millisecond
+// The model's leader needs attemptCost for each attempt, and its shortest round trip is pathDelay.
+const targetDelay, attemptCost, pathDelay = 50 * time.Millisecond, 50 * time.Microsecond, 2 * time.Millisecond
 
 // creditLoop has gateways that use as much of their credit as their demands allow.
 type creditLoop struct {
-	*fixture
-	demands, credits []uint32
+	t        *testing.T
+	leader   Leader
+	sessions []*session
+	demands  []int
 	// getDelay returns a gateway's round trip while all have usedCount attempts unacknowledged.
-	getDelay func(gatewayIndex int, usedCount uint32) time.Duration
+	getDelay func(gatewayIndex, usedCount int) time.Duration
 }
 
-func newCreditLoop(t *testing.T, demands ...uint32) *creditLoop {
-	loop := &creditLoop{
-		fixture: newFixture(t, shard.DefaultGenerationSize), demands: demands, credits: make([]uint32, len(demands)),
+func newCreditLoop(t *testing.T, demands ...int) *creditLoop {
+	loop := &creditLoop{t: t, demands: demands}
+	loop.leader.sessions.issuer.target = targetDelay
+	for range demands {
+		loop.sessions = append(loop.sessions, &session{credit: newSessionCredit()})
 	}
-	// The leader decides an attempt in 50 µs.
-	loop.getDelay = func(_ int, usedCount uint32) time.Duration {
-		return max(2*time.Millisecond, time.Duration(usedCount)*50*time.Microsecond)
-	}
+	loop.getDelay = func(_, usedCount int) time.Duration { return max(pathDelay, time.Duration(usedCount)*attemptCost) }
 	return loop
 }
 
-func (l *creditLoop) countUsed() (usedCount uint32) {
+func (l *creditLoop) getCredit(index int) int { return l.sessions[index].credit.granted }
+
+func (l *creditLoop) countUsed() (usedCount int) {
 	for index, demand := range l.demands {
-		usedCount += min(demand, l.credits[index])
+		usedCount += min(demand, l.getCredit(index))
 	}
 	return usedCount
 }
 
-func (l *creditLoop) runFor(duration time.Duration) {
-	for end := l.now.Add(duration); l.now < end; l.run(shard.IdleTickInterval) {
-		usedCount := l.countUsed()
+// runFor returns the highest count of unacknowledged attempts, and the share of time in which a demand was not met.
+func (l *creditLoop) runFor(duration time.Duration) (maxUsedCount int, limitedShare float64) {
+	issuer := &l.leader.sessions.issuer
+	for range duration / minCreditInterval {
+		usedCount, decidedCount, isLimited := l.countUsed(), 0.0, false
 		for index, demand := range l.demands {
-			l.send(protocol.Incarnation(index+1),
-				request{Demand: min(demand, 2*l.credits[index]+1), QueueDelay: l.getDelay(index, usedCount)})
-			l.credits[index] = l.lastReply.Credit
-			require.Positive(l.t, l.credits[index])
+			credit, delay := l.getCredit(index), l.getDelay(index, usedCount)
+			require.Positive(l.t, credit)
+			decidedCount += float64(min(demand, credit)) * minCreditInterval.Seconds() / delay.Seconds()
+			l.sessions[index].credit.addBatch(
+				&protocol.ShardRequest{Demand: uint32(min(demand, 2*credit+1)), QueueDelay: delay})
+			isLimited = isLimited || demand > credit
+		}
+		issuer.addStep(&Input{
+			SinceLastStep: minCreditInterval,
+			LastStepTime:  time.Duration(decidedCount) * attemptCost,
+			Batch:         &Batch{attempts: make([]keyedAttempt, int(decidedCount))},
+		})
+		l.leader.step.elapsed += minCreditInterval
+		issuer.updateCredits(l.leader.step.elapsed, l.sessions)
+		maxUsedCount = max(maxUsedCount, usedCount)
+		if isLimited {
+			limitedShare += minCreditInterval.Seconds() / duration.Seconds()
 		}
 	}
+	return maxUsedCount, limitedShare
 }
 
 func TestCreditHoldsTheTargetDelayAndIsDividedFairly(t *testing.T) {
 	loop := newCreditLoop(t, 20, 10_000, 10_000)
-	loop.runFor(3 * time.Second)
+	maxUsedCount, _ := loop.runFor(3 * time.Second)
+	require.Less(t, loop.getDelay(0, maxUsedCount), 3*targetDelay/2, "the flood's onset")
 	require.InEpsilon(t, targetDelay, loop.getDelay(0, loop.countUsed()), 0.1)
-	require.GreaterOrEqual(t, loop.credits[0], loop.demands[0])
-	require.InDelta(t, loop.credits[1], loop.credits[2], 1)
+	require.GreaterOrEqual(t, loop.getCredit(0), loop.demands[0])
+	require.InDelta(t, loop.getCredit(1), loop.getCredit(2), 1)
 	require.True(t, loop.leader.IsOverloaded())
 
 	loop.demands[1], loop.demands[2] = 20, 20
 	loop.runFor(time.Second)
 	require.False(t, loop.leader.IsOverloaded())
-	require.EqualValues(t, 60, loop.countUsed())
+	require.Equal(t, 60, loop.countUsed())
 }
 
 func TestQueueOfOneGatewayLowersOnlyItsOwnCredit(t *testing.T) {
-	loop := newCreditLoop(t, 100, 100, 10_000)
-	loop.getDelay = func(index int, _ uint32) time.Duration {
+	loop := newCreditLoop(t, 10, 10, 10_000)
+	loop.getDelay = func(index, _ int) time.Duration {
 		if index == 2 { // Its link carries an attempt in 1 ms.
-			return time.Duration(loop.credits[index]) * time.Millisecond
+			return time.Duration(loop.getCredit(index)) * time.Millisecond
 		}
-		return 2 * time.Millisecond
+		return pathDelay
 	}
 	loop.runFor(3 * time.Second)
 	require.Less(t, loop.getDelay(2, 0), 5*targetDelay/2)
-	require.EqualValues(t, 200+loop.credits[2], loop.countUsed())
+	require.Equal(t, 20+loop.getCredit(2), loop.countUsed())
 }
 
 func TestQueueThatWasTakenForASlowPathIsForgotten(t *testing.T) {
 	loop := newCreditLoop(t, 10_000, 10_000)
 	getQueueDelay := loop.getDelay
-	loop.getDelay = func(int, uint32) time.Duration { return 140 * time.Millisecond }
+	loop.getDelay = func(int, int) time.Duration { return 140 * time.Millisecond }
 	loop.runFor(4 * time.Second)
 	loop.getDelay = getQueueDelay
-	loop.runFor(6 * time.Second)
+	loop.runFor(2 * time.Second)
 	require.InEpsilon(t, targetDelay, loop.getDelay(0, loop.countUsed()), 0.1)
+}
+
+// The leader is 80% busy, and its mean delay is at the target whatever the credit.
+func TestDelayThatVariesAroundTheTargetLimitsNothing(t *testing.T) {
+	loop := newCreditLoop(t, 10, 10)
+	loop.runFor(time.Second)
+	random := rand.New(rand.NewPCG(1, 2))
+	for index := range 200 {
+		delay := targetDelay/2 + time.Duration(random.Int64N(int64(targetDelay)))
+		loop.getDelay = func(int, int) time.Duration { return delay }
+		loop.demands[0], loop.demands[1] = 400, 400
+		if _, limitedShare := loop.runFor(30 * time.Millisecond); index > 30 {
+			require.Zero(t, limitedShare, "after %d changes", index)
+		}
+	}
+}
+
+func TestCommitThatBecomesSlowLimitsNothingAtAnIdleLeader(t *testing.T) {
+	loop := newCreditLoop(t, 2, 2)
+	loop.runFor(time.Second)
+	loop.getDelay = func(int, int) time.Duration { return 150 * time.Millisecond }
+	loop.demands[0], loop.demands[1] = 150, 150
+	_, limitedShare := loop.runFor(3 * time.Second)
+	require.Zero(t, limitedShare)
+}
+
+func TestLongRouteOfOneGatewayStopsLimitingItWithinTwoSeconds(t *testing.T) {
+	loop := newCreditLoop(t, 2, 2, 100)
+	loop.getDelay = func(index, _ int) time.Duration { return []time.Duration{pathDelay, 3 * targetDelay}[index/2] }
+	loop.runFor(2 * time.Second)
+	_, limitedShare := loop.runFor(3 * time.Second)
+	require.Zero(t, limitedShare)
 }

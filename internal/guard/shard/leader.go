@@ -146,6 +146,7 @@ type Input struct {
 	Now           protocol.Time // cluster time, or 0 if it is unknown
 	SinceLastStep time.Duration
 	LastStepTime  time.Duration    // how long the last step took
+	ProcessShare  float64          // routing.Speed.BusyShare
 	Catalog       *catalog.Catalog // of the local replica
 	StopReplies   []*protocol.StopReply
 	Batch         *Batch // prepared, and with its answers
@@ -160,7 +161,7 @@ func (l *Leader) Step(input Input) *Draft {
 	if fault != nil {
 		l.restartAfterFault(fault, input.Batch)
 	}
-	l.sessions.issuer.addStep(input.SinceLastStep, input.LastStepTime)
+	l.sessions.issuer.addStep(&input)
 	l.sessions.flushReplies(l.step.elapsed)
 	return l.log.endDraft()
 }

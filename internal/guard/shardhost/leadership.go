@@ -1,6 +1,7 @@
 package shardhost
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,6 +43,7 @@ type Leadership struct {
 	router                *routing.Router
 	committedPlansVersion atomic.Uint64
 	isIdle                atomic.Bool
+	processShare          atomic.Uint64 // the bits of a float64
 
 	// The fields below are owned by the caller of Decide. The times are monotonic.
 	leader               *shard.Leader
@@ -70,6 +72,9 @@ func (s *State) NewLeadership(monotonic time.Duration, router *routing.Router) *
 // GetLeader returns the leader, for the goroutine that calls Decide.
 func (l *Leadership) GetLeader() *shard.Leader { return l.leader }
 
+// SetProcessShare takes a recent routing.Speed.BusyShare.
+func (l *Leadership) SetProcessShare(share float64) { l.processShare.Store(math.Float64bits(share)) }
+
 // IsPipelineFull reports whether the next step must wait for Confirmed.
 func (l *Leadership) IsPipelineFull() bool {
 	l.mutex.Lock()
@@ -96,6 +101,7 @@ func (l *Leadership) Decide(
 	next.draft = l.leader.Step(shard.Input{
 		Now:           now,
 		LastStepTime:  l.LastStepTime,
+		ProcessShare:  math.Float64frombits(l.processShare.Load()),
 		SinceLastStep: monotonic - l.lastStep,
 		Catalog:       current,
 		StopReplies:   next.stopReplies,

@@ -83,8 +83,8 @@ type ShardRequest struct {
 	Pressure Pressure
 	// RoundTrip is the smoothed time from a batch to its reply in this session.
 	RoundTrip time.Duration
-	// QueueDelay is the latest such time, or the age of the oldest unacknowledged batch if that is longer.
-	// It is 0 after a batch without requests, which may have needed no commit.
+	// QueueDelay is the latest such time, or the age of the oldest unacknowledged batch if that is longer, less the
+	// shortest round trip of a ping. It is 0 after a batch without requests, which may have needed no commit.
 	QueueDelay time.Duration
 	// Demand is the ShardReply.Credit that the gateway uses or could use now.
 	Demand   uint32

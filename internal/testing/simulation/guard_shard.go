@@ -128,6 +128,7 @@ func (l *shardLeadership) startStep() {
 	batch.Prepare(l.Catalog.Get())
 	l.archive.lookUp(batch)
 	l.LastStepTime = l.spendOnStep(batch)
+	l.SetProcessShare(l.getBusyShare())
 	if len(batch.Features) == 0 {
 		l.finishStep()
 		return

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
 	"github.com/floorguard/floorguard/internal/testing/simulation"
 )
 
@@ -28,15 +27,14 @@ func TestOverloadKeepsFloorsAndEndsWithinASecond(t *testing.T) {
 	for _, test := range []struct {
 		name  string
 		flood simulation.Flood
-		// The share of the room beside the floors that best-effort requests must get, and the limit on the added p99.
+		// The share of the room beside the floors that best-effort requests must get.
 		minRoomShare float64
-		maxP99       time.Duration
 	}{
-		{"best-effort", simulation.BestEffortFlood, 0.8, 3 * maxAddedLatency / 2},
-		{"keyed", simulation.KeyedFlood, 0.7, 3 * maxAddedLatency / 2},
-		{"above the floors", simulation.AboveFloorFlood, 0.8, 2 * maxAddedLatency},
-		{"duplicates", simulation.DuplicateFlood, 0.07, 2 * maxAddedLatency},
-		{"lookups", simulation.LookupFlood, 0.07, 3 * maxAddedLatency / 2},
+		{"best-effort", simulation.BestEffortFlood, 0.8},
+		{"keyed", simulation.KeyedFlood, 0.7},
+		{"above the floors", simulation.AboveFloorFlood, 0.8},
+		{"duplicates", simulation.DuplicateFlood, 0.07},
+		{"lookups", simulation.LookupFlood, 0.07},
 	} {
 		// These are the best-effort requests a second that the processors' time allows.
 		for sharing, room := range map[simulation.Sharing]float64{
@@ -48,7 +46,7 @@ func TestOverloadKeepsFloorsAndEndsWithinASecond(t *testing.T) {
 					result := simulation.Run(simulation.DrawOverloadScenario(seed, test.flood, sharing))
 					require.Nil(t, result.Violation)
 					before, during, after := &result.Periods.Before, &result.Periods.During, &result.Periods.After
-					assert.Less(t, getQuantile(during.AddedLatencies, 0.99), test.maxP99)
+					assert.Less(t, getQuantile(during.AddedLatencies, 0.999), maxAddedLatency)
 					assert.Greater(t, getRate(during, during.BestEffort), test.minRoomShare*room)
 					assert.Zero(t, after.Unserved)
 					assert.Less(t, getQuantile(after.AddedLatencies, 0.99), 2*getQuantile(before.AddedLatencies, 0.5))
@@ -68,20 +66,13 @@ func TestSlowDiskOrNetworkShedsNothing(t *testing.T) {
 			scenario.NetworkDelay += delays[1] * time.Millisecond
 			scenario.InboxLimits.StepItems = 2048
 			scenario.BestEffortRPS, scenario.Overload.RPS = 500, 0
-			scenario.Overload.End, scenario.Duration = 8*time.Second, 11*time.Second // The credit has until then to adapt.
 			result := simulation.Run(scenario)
 			require.Nil(t, result.Violation)
 			assert.Positive(t, result.Periods.After.BestEffort)
-			assert.Zero(t, result.Periods.After.Unserved)
+			assert.Zero(t, result.Periods.During.Unserved+result.Periods.After.Unserved)
+			if delays[0] < 80 { // A new leader's first credit then grows too slowly for the first second.
+				assert.Zero(t, result.Periods.Before.Unserved)
+			}
 		})
 	}
-}
-
-func TestFloodAboveAFloorDelaysNoOtherContractOnASlowShard(t *testing.T) {
-	const reason = "a flood above a floor makes other contracts late"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		result := simulation.Run(simulation.DrawOverloadScenario(2, simulation.AboveFloorFlood, simulation.SingleProcessor))
-		require.Nil(t, result.Violation)
-		require.Less(t, getQuantile(result.Periods.During.AddedLatencies, 0.999), maxAddedLatency, reason)
-	})
 }

@@ -10,6 +10,9 @@ import (
 // stealPeriod is the mean time between two slices that the host withholds from a processor.
 const stealPeriod = 10 * time.Millisecond
 
+// busyShareTime is the time constant of a processor's utilization.
+const busyShareTime = 200 * time.Millisecond
+
 // Sharing says which machines share a processor.
 type Sharing uint8
 
@@ -39,7 +42,11 @@ type Costs struct {
 }
 
 // processor runs one event at a time. The events and frames of its machines wait until it is free.
-type processor struct{ busyUntil time.Duration }
+type processor struct {
+	busyUntil time.Duration
+	// workTime and availableTime decay with busyShareTime. The second excludes what the host withholds.
+	workTime, availableTime float64
+}
 
 // startProcessors makes work take time from now on.
 func (s *simulation) startProcessors() {
@@ -62,8 +69,19 @@ func (s *simulation) startProcessors() {
 
 func (m *machine) stealSlices() {
 	period := m.drawDuration(0, 2*stealPeriod)
-	m.spend(period * time.Duration(m.Costs.StealPercent) / 100)
+	stolen, decay := period*time.Duration(m.Costs.StealPercent)/100, 1-float64(period)/float64(busyShareTime)
+	m.processor.busyUntil = max(m.processor.busyUntil, m.now) + stolen
+	m.processor.workTime *= decay
+	m.processor.availableTime = m.processor.availableTime*decay + float64(period-stolen)
 	m.scheduleExternal(period, m.stealSlices)
+}
+
+// getBusyShare returns routing.Speed.BusyShare.
+func (m *machine) getBusyShare() float64 {
+	if m.processor == nil {
+		return 0
+	}
+	return min(m.processor.workTime/max(m.processor.availableTime, 1), 1)
 }
 
 // getResumeTime returns the earliest time at which the process can handle an event.
@@ -77,6 +95,7 @@ func (p *process) getResumeTime() time.Duration {
 func (m *machine) spend(cost time.Duration) {
 	if m.processor != nil {
 		m.processor.busyUntil = max(m.processor.busyUntil, m.now) + cost
+		m.processor.workTime += float64(cost)
 	}
 }
 
@@ -86,6 +105,9 @@ func (m *machine) spendOnFrame(payload []byte) {
 
 // spendOnStep returns the cost.
 func (m *machine) spendOnStep(batch *shard.Batch) (cost time.Duration) {
+	if m.processor == nil {
+		return 0
+	}
 	for _, request := range batch.Requests {
 		cost += m.Costs.Attempt*time.Duration(len(request.Attempts)) + m.Costs.Report*time.Duration(len(request.Reports)) +
 			m.Costs.Query*time.Duration(len(request.Queries))
