@@ -45,6 +45,8 @@ type Leader struct {
 	traffic       map[protocol.ShardID][]protocol.Traffic
 	hasNewTraffic bool
 	stops         stopReview
+	// hasNewWorkers is set while the workers' cells may be unbalanced.
+	hasNewWorkers bool
 }
 
 type shardReport struct {
@@ -63,6 +65,7 @@ func NewLeader(current *catalog.Catalog) *Leader {
 // SetCatalog takes the catalog that the last Step's change produced, once committed.
 func (l *Leader) SetCatalog(current *catalog.Catalog) {
 	l.workers.updateIndex(l.catalog, current)
+	l.hasNewWorkers = l.hasNewWorkers || !l.catalog.Workers.IsSame(current.Workers)
 	if current.Restore.Epoch != l.catalog.Restore.Epoch {
 		l.epochSince = current.Elapsed
 	}
@@ -146,6 +149,7 @@ func (l *Leader) Step(
 	l.updateOwnerships(&change)
 	l.updateReservations(&change, leaseLimits)
 	l.updateAllotments(&change)
+	l.updateWorkerCells(&change)
 	return &change, err
 }
 

@@ -8,29 +8,29 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 const (
 	// backlogMemory is how long after a refusal a tenant counts as backlogged.
 	backlogMemory = 300 * time.Millisecond
-	// With several shards, layout.stripeCount is maxStripedPartCount divided by the count of workers,
-	// from 1 to maxStripeCount.
-	maxStripedPartCount, maxStripeCount = 1024, 8
+	// With several shards and no cells, layout.stripeCount is maxStripedPartCount divided by the count of workers,
+	// from 2 to maxStripeCount.
+	maxStripedPartCount, maxStripeCount = 2 * catalog.MaxSharedPoolWorkers, 8
 	// A rise of the assured load by stepDeviations standard deviations is a step, and no fluctuation.
 	stepDeviations = 3
 )
 
 // layout says which of a pool's workers this shard and each gateway use.
 type layout struct {
-	// slotOrder numbers all slotCount slots of the pool in an order that every shard
-	// computes alike. allotted is the part of it with this shard's allottedSlots.
-	slotOrder, allotted         []*worker
-	slotCount, allottedSlots    int64
-	capacityRPS, capacityTokens uint64
+	// allotted has the workers with this shard's allottedSlots, and followedSlots sums pool.workers.
+	allotted                     []*worker
+	allottedSlots, followedSlots int64
+	// In a pool without cells, slotOrder numbers all slots in an order that every shard computes alike.
+	slotOrder []*worker
 	// stripeCount is how many times the numbering passes through slotOrder, taking an equal part of each worker's slots.
-	// With one stripe, shards own whole workers. With several, each has a part of every worker, so that no shard can fill
-	// one with long jobs, and a contract spreads over all machines. A large pool has one, which keeps each shard's packets
-	// and cache lines on few workers.
+	// With several, each shard has a part of every worker, so that none can fill one with long jobs, and a contract
+	// spreads over all machines.
 	stripeCount int64
 	// minRangeLength is the least subset.length.
 	minRangeLength int
@@ -43,37 +43,58 @@ type layout struct {
 	wideWorker *worker
 }
 
-// rebuildPools lays out each pool's workers, with no slots allotted.
-func (v *inventory) rebuildPools() {
-	for _, p := range v.pools {
-		for _, w := range p.workers {
-			w.position = -1
-			w.sets = 0
-			w.slots = 0
-			p.refreshWorker(w)
-		}
-		p.workers = p.workers[:0]
+// updateFollowedWorkers updates v.workers if any pool has isLayoutStale, and returns those that each layout lacks.
+func (v *inventory) updateFollowedWorkers() (added map[*pool][]*worker, isAnyStale bool) {
+	if !slices.ContainsFunc(v.pools, func(p *pool) bool { return p.isLayoutStale }) {
+		return nil, false
 	}
+	compareIDs := func(a, b *worker) int { return cmp.Compare(a.id, b.id) }
+	v.workers = slices.DeleteFunc(mergeWorkers(v.workers, v.newWorkers, compareIDs), func(w *worker) bool {
+		w.isInInventory = w.isFollowed
+		return !w.isFollowed
+	})
+	v.newWorkers = nil
+	added = map[*pool][]*worker{}
 	for _, w := range v.workers {
-		if w.countsAsCapacity && w.declaredSlots > 0 {
-			w.pool.workers = append(w.pool.workers, w)
+		if w.position < 0 && w.belongsInLayout() {
+			added[w.pool] = append(added[w.pool], w)
 		}
 	}
-	for _, p := range v.pools {
-		p.layOutWorkers(max(len(v.catalog.Shards), 1))
-	}
+	return added, true
 }
 
-// layOutWorkers orders the workers by address, so that a range of positions needs few connections.
-func (p *pool) layOutWorkers(shardCount int) {
-	slices.SortFunc(p.workers, func(a, b *worker) int {
+// mergeWorkers sorts added, and returns it merged with sorted, which it may overwrite.
+func mergeWorkers(sorted, added []*worker, compare func(a, b *worker) int) []*worker {
+	if len(added) == 0 {
+		return sorted
+	}
+	slices.SortFunc(added, compare)
+	merged := make([]*worker, 0, len(sorted)+len(added))
+	for _, w := range added {
+		index, _ := slices.BinarySearchFunc(sorted, w, compare)
+		merged, sorted = append(append(merged, sorted[:index]...), w), sorted[index:]
+	}
+	return append(merged, sorted...)
+}
+
+// layOutWorkers orders the workers by address, so that a range of positions needs few connections. It allots no slots.
+func (p *pool) layOutWorkers(added []*worker) {
+	p.isLayoutStale = false
+	p.workers = slices.DeleteFunc(p.workers, func(w *worker) bool {
+		w.position, w.sets, w.slots = -1, 0, 0
+		p.refreshWorker(w)
+		return !w.belongsInLayout()
+	})
+	p.workers = mergeWorkers(p.workers, added, func(a, b *worker) int {
 		return cmp.Or(cmp.Compare(a.addressHash, b.addressHash), cmp.Compare(a.id, b.id))
 	})
 	p.sets = newWorkerSets(len(p.workers))
-	p.layout = layout{slotOrder: p.workers, minRangeLength: max(minRangeLength, minRangeLengthPerShard*shardCount)}
+	shardCount := p.scope.shardCount
+	followedCells := shardCount * len(p.workers) / int(max(p.workerCount, 1))
+	p.layout = layout{slotOrder: p.workers, minRangeLength: max(minRangeLength, minRangeLengthPerShard*followedCells)}
 	p.stripeCount = 1
-	if shardCount > 1 {
-		p.stripeCount = int64(min(max(maxStripedPartCount/max(len(p.workers), 1), 1), maxStripeCount))
+	if shardCount > 1 && !p.scope.hasCells {
+		p.stripeCount = int64(min(maxStripedPartCount/max(len(p.workers), 1), maxStripeCount))
 		// Hashing spreads the workers of one machine over the shards.
 		p.slotOrder = slices.Clone(p.workers)
 		slices.SortFunc(
@@ -94,15 +115,10 @@ func (p *pool) layOutWorkers(shardCount int) {
 			w.addressRange.from = w.sibling.addressRange.from
 		}
 		p.workers[w.addressRange.from].addressRange.to = w.position + 1
-		p.slotCount += int64(w.declaredSlots)
-		p.capacityRPS += uint64(w.capacityRPS)
-		p.capacityTokens += uint64(w.capacityTokens)
+		p.followedSlots += int64(w.declaredSlots)
 	}
 	for _, w := range p.workers {
 		w.addressRange = p.workers[w.addressRange.from].addressRange
-	}
-	if p.capacityRPS > 0 {
-		p.nominal = float64(p.slotCount) / float64(p.capacityRPS)
 	}
 }
 
@@ -138,9 +154,37 @@ func sumFloats(values []float64) (sum float64) {
 	return sum
 }
 
-// allotSlots sets each worker.slots to its count in this shard's range of slotOrder. A change of weights moves only
-// the boundaries. A shard without a range gets one slot, which another shard has too, so that both make progress.
+// allotSlots sets each worker.slots. A shard without any gets one slot, which another shard has too, so that both make
+// progress.
 func (p *pool) allotSlots(weights []float64, shard protocol.ShardID) {
+	if p.scope.hasCells {
+		p.allotOwnedWorkers()
+	} else {
+		p.allotStripes(weights, shard)
+	}
+	p.allotted, p.allottedSlots, p.drained = p.allotted[:0], 0, false
+	for _, w := range p.slotOrder {
+		p.refreshWorker(w)
+		if w.slots > 0 {
+			p.allotted, p.allottedSlots = append(p.allotted, w), p.allottedSlots+int64(w.slots)
+		}
+	}
+}
+
+func (p *pool) allotOwnedWorkers() {
+	ownsAny := false
+	for _, w := range p.workers {
+		if w.slots = 0; w.isOwned {
+			w.slots, ownsAny = int32(w.declaredSlots), true
+		}
+	}
+	if !ownsAny && len(p.workers) > 0 {
+		p.workers[0].slots = 1
+	}
+}
+
+// allotStripes gives each worker its count of slots in this shard's range of slotOrder.
+func (p *pool) allotStripes(weights []float64, shard protocol.ShardID) {
 	getBoundary := func(index int) int64 { return int64(math.Round(sumFloats(weights[:index]) * float64(p.slotCount))) }
 	from := min(getBoundary(int(shard)), p.slotCount-1)
 	to := max(getBoundary(int(shard)+1), from+1)
@@ -154,13 +198,6 @@ func (p *pool) allotSlots(weights []float64, shard protocol.ShardID) {
 			end := start + declared*(stripe+1)/p.stripeCount - declared*stripe/p.stripeCount
 			w.slots += int32(max(min(end, to)-max(start, from), 0))
 			start = end
-		}
-	}
-	p.allotted, p.allottedSlots, p.drained = p.allotted[:0], 0, false
-	for _, w := range p.slotOrder {
-		p.refreshWorker(w)
-		if w.slots > 0 {
-			p.allotted, p.allottedSlots = append(p.allotted, w), p.allottedSlots+int64(w.slots)
 		}
 	}
 }

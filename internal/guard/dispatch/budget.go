@@ -164,7 +164,6 @@ func (v *inventory) updateContracts() {
 	}
 	for _, p := range v.pools {
 		p.updateLimits()
-		p.reserveSlots()
 	}
 }
 

@@ -95,8 +95,10 @@ func (w *worker) getStateBySpeed() workerState {
 	if w.state != stateNormal {
 		threshold = recoveredLogRatio
 	}
-	otherSlots := p.totals.declaredSlots - w.totals.declaredSlots
-	if (w.isStalled || w.logRatio-p.reference > threshold) && otherSlots >= p.minNormalSlots {
+	// The followed workers stand for the whole pool.
+	otherSlots := int64(p.totals.declaredSlots - w.totals.declaredSlots)
+	if (w.isStalled || w.logRatio-p.reference > threshold) &&
+		otherSlots*max(p.slotCount, 1) >= int64(p.minNormalSlots)*max(p.followedSlots, 1) {
 		return stateSlow
 	}
 	return stateNormal

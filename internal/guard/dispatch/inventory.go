@@ -1,6 +1,9 @@
 package dispatch
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/zeebo/xxh3"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -15,50 +18,76 @@ type inventory struct {
 
 	pools        []*pool
 	poolsByModel idTable[protocol.ModelID, pool]
-	workers      []*worker // as in catalog.Workers
-	// workersByID also holds unlisted workers of restored jobs. It costs a pointer
+	// workers are those with isFollowed, in ID order, and newWorkers those that the next updateFollowedWorkers adds.
+	workers, newWorkers []*worker
+	// workersByID has every listed worker, and the unlisted workers of restored jobs. It costs a pointer
 	// for each past registration, and saves a map lookup for each proposed worker.
-	workersByID    []*worker
-	workersVersion uint64
+	workersByID []*worker
 	// checkedIndex is the element of workers that checkWorkers checked last.
 	checkedIndex int
 }
 
+// applyCatalog costs about the count of changed entities, plus that of the followed workers if a pool has changed.
 func (v *inventory) applyCatalog(now protocol.Time, next *catalog.Catalog) {
 	previous := v.catalog
 	v.catalog = next
-	tenantsChanged := !previous.Tenants.IsSame(next.Tenants)
-	layoutChanged := len(previous.Shards) != len(next.Shards)
-	if !previous.Workers.IsSame(next.Workers) && v.updateWorkers(now) {
-		layoutChanged = true
-	}
-	if layoutChanged {
-		v.rebuildPools()
-	}
-	if tenantsChanged {
+	weightsChanged, shardsChanged := v.compareTenants(previous)
+	if weightsChanged {
 		v.updateWeights()
 	}
+	shardsChanged = shardsChanged || len(previous.Shards) != len(next.Shards)
+	poolsChanged := v.updateWorkers(now, previous)
 	planIndex := max(next.Plans.FindIndex(now.Window()), 0)
-	contractsChanged := layoutChanged || tenantsChanged || planIndex != v.planIndex ||
+	contractsChanged := poolsChanged || shardsChanged || planIndex != v.planIndex ||
 		!catalog.IsSameList(previous.Plans, next.Plans)
 	if contractsChanged {
 		v.planIndex = planIndex
 		v.updateContracts()
+		v.updateScopes()
 	}
-	if contractsChanged || !catalog.IsSameList(previous.Allotments, next.Allotments) {
-		for _, p := range v.pools {
+	v.updateCells(previous)
+	added, layoutChanged := v.updateFollowedWorkers()
+	allotmentsChanged := !catalog.IsSameList(previous.Allotments, next.Allotments)
+	for _, p := range v.pools {
+		reserveChanged := p.isLayoutStale || contractsChanged && p.hasNonPreemptive
+		if p.isLayoutStale {
+			p.layOutWorkers(added[p])
+		}
+		if reserveChanged {
+			p.reserveSlots()
+		}
+		if reserveChanged || allotmentsChanged && !p.scope.hasCells {
 			p.allotSlots(v.getWeights(p.model), v.shard)
 		}
+		p.drained = p.drained && !contractsChanged
 	}
 	if layoutChanged || !catalog.IsSameList(previous.Suspects, next.Suspects) {
 		v.updateSuspects(now)
 	}
-	if tenantsChanged || !catalog.IsSameList(previous.HeldSlots, next.HeldSlots) {
+	if shardsChanged || !catalog.IsSameList(previous.HeldSlots, next.HeldSlots) {
 		v.updateFormerShardSlots()
 	}
 	for index := range next.Models {
 		v.getPool(next.Models[index].ID).shortfall = next.Models[index].GetShortfallRPS() > 0
 	}
+}
+
+// compareTenants reports whether the weight of a flow, and the shard of a tenant, may differ from those in previous.
+func (v *inventory) compareTenants(previous *catalog.Catalog) (weightsChanged, shardsChanged bool) {
+	if previous.Tenants.Len() == 0 {
+		return !previous.Tenants.IsSame(v.catalog.Tenants), !previous.Tenants.IsSame(v.catalog.Tenants)
+	}
+	for before, after := range v.catalog.Tenants.Changes(previous.Tenants) {
+		if before != nil && after != nil {
+			weightsChanged = weightsChanged || before.Weight != after.Weight
+			shardsChanged = shardsChanged || before.Shard != after.Shard
+			continue
+		}
+		id := cmp.Or(before, after).ID // A gateway with a newer catalog may have sent its requests.
+		weightsChanged = weightsChanged ||
+			slices.ContainsFunc(v.pools, func(p *pool) bool { return p.flowsByTenant.get(id) != nil })
+	}
+	return weightsChanged, shardsChanged
 }
 
 // getEntry returns the element at index, after growing table to hold it.
@@ -73,11 +102,12 @@ func (v *inventory) getPool(model protocol.ModelID) *pool {
 	p := v.poolsByModel.get(model)
 	if p == nil {
 		p = &pool{
-			model:       model,
-			overhead:    initialOverhead,
-			cost:        newCostModel(),
-			failedLinks: map[protocol.Incarnation]map[*worker]*failedLink{},
-			subsets:     map[protocol.Incarnation]*subset{},
+			model:         model,
+			isLayoutStale: true,
+			overhead:      initialOverhead,
+			cost:          newCostModel(),
+			failedLinks:   map[protocol.Incarnation]map[*worker]*failedLink{},
+			subsets:       map[protocol.Incarnation]*subset{},
 		}
 		v.poolsByModel.put(model, p)
 		v.pools = append(v.pools, p)
@@ -100,46 +130,48 @@ func (v *inventory) getWorker(id protocol.WorkerID, model protocol.ModelID) *wor
 		return *entry
 	}
 	w := &worker{workerLoad: workerLoad{id: id, pool: v.getPool(model), position: -1}}
-	if *entry == nil || (*entry).catalogVersion == 0 {
+	if *entry == nil || !(*entry).isListed {
 		*entry = w
 	}
 	return w
 }
 
-// updateWorkers follows catalog.Workers and reports whether the set that counts as capacity, or its
-// preemptive part, changed.
-func (v *inventory) updateWorkers(now protocol.Time) (changed bool) {
-	v.workersVersion++
-	previous := v.workers
-	v.workers = make([]*worker, 0, v.catalog.Workers.Len())
-	for entry := range v.catalog.Workers.All() {
-		w := v.getWorker(entry.ID, entry.ModelID)
-		if w.catalogVersion == 0 {
-			w.declaredSlots, w.capacityRPS = entry.Slots, entry.CapacityRPS
-			w.capacityTokens = entry.CapacityTokens
-			w.addressHash = xxh3.HashString(entry.Address)
+// updateWorkers applies the changes of catalog.Workers, and reports whether any pool's capacity or layout changed.
+func (v *inventory) updateWorkers(now protocol.Time, previous *catalog.Catalog) (changed bool) {
+	for before, after := range v.catalog.Workers.Changes(previous.Workers) {
+		if before != nil && (after == nil || after.ModelID != before.ModelID) {
+			w := v.workersByID[before.ID]
+			changed = w.setCapacity(false) || changed
+			w.isListed, v.workersByID[w.id] = false, nil
+			v.reviewWorker(w)
 		}
-		v.workers, w.catalogVersion = append(v.workers, w), v.workersVersion
-		changed = changed || w.countsAsCapacity != entry.CountsAsCapacity()
-		changed = changed || (w.cancelDelay < 0) != (entry.CancelDelay < 0) && entry.UnaryTokenTime != 0
-		w.cancelDelay = entry.CancelDelay.Seconds()
-		changed = changed || w.position >= 0 && (w.nonPreemptive && !w.pinsOnlyUnary) != w.isCancelTooSlow()
-		changed = changed || w.unaryTokenTime != newTokenTime(entry.UnaryTokenTime)
-		w.unaryTokenTime = newTokenTime(entry.UnaryTokenTime)
-		changed = changed || w.prefillTokenTime != newTokenTime(entry.PrefillTokenTime)
-		w.prefillTokenTime = newTokenTime(entry.PrefillTokenTime)
-		w.countsAsCapacity = entry.CountsAsCapacity()
-		if entry.Liveness != catalog.Live {
-			w.setState(now, stateSilent)
-		} else if w.state == stateSilent {
-			w.setState(now, w.getStateBySpeed())
+		if after != nil {
+			w := v.getWorker(after.ID, after.ModelID)
+			changed = w.applyEntry(now, after) || changed
+			v.reviewWorker(w)
 		}
 	}
-	for _, w := range previous {
-		if w.catalogVersion != v.workersVersion {
-			changed = changed || w.countsAsCapacity
-			v.workersByID[w.id] = nil
-		}
+	return changed
+}
+
+// applyEntry reports whether the worker's capacity, or what it can cancel, changed.
+func (w *worker) applyEntry(now protocol.Time, entry *catalog.Worker) (changed bool) {
+	if !w.isListed {
+		w.isListed, w.declaredSlots, w.capacityRPS = true, entry.Slots, entry.CapacityRPS
+		w.capacityTokens, w.addressHash = entry.CapacityTokens, xxh3.HashString(entry.Address)
+	}
+	changed = (w.cancelDelay < 0) != (entry.CancelDelay < 0) && entry.UnaryTokenTime != 0 ||
+		w.unaryTokenTime != newTokenTime(entry.UnaryTokenTime) || w.prefillTokenTime != newTokenTime(entry.PrefillTokenTime)
+	wasCancelTooSlow := w.isCancelTooSlow()
+	w.cancelDelay = entry.CancelDelay.Seconds()
+	w.unaryTokenTime, w.prefillTokenTime = newTokenTime(entry.UnaryTokenTime), newTokenTime(entry.PrefillTokenTime)
+	changed = w.setCapacity(entry.CountsAsCapacity() && w.declaredSlots > 0) || changed ||
+		wasCancelTooSlow != w.isCancelTooSlow()
+	w.pool.isLayoutStale = w.pool.isLayoutStale || changed && w.isFollowed
+	if entry.Liveness != catalog.Live {
+		w.setState(now, stateSilent)
+	} else if w.state == stateSilent {
+		w.setState(now, w.getStateBySpeed())
 	}
 	return changed
 }

@@ -46,6 +46,23 @@ var largePoolScenarios = []struct {
 		s.addContracts(0.5, s.measureFrom)
 		s.addTenants(6, tenantSpec{rate: s.getCapacityRPS() / 6, size: drawHeavyTailedSize})
 	}},
+	{"step-on-16-shards", func(s *scenario) {
+		s.shards = 16
+		s.addContracts(0.5, s.measureFrom)
+		s.addTenants(6, tenantSpec{rate: s.getCapacityRPS() / 6, size: drawHeavyTailedSize})
+	}},
+	{"full-floors-on-16-shards", func(s *scenario) {
+		s.shards = 16
+		s.addTenants(16, tenantSpec{floorRPS: uint32(s.getCapacityRPS() / 21), rate: s.getCapacityRPS() / 21,
+			start: s.measureFrom, size: drawInteractiveSize})
+		s.addTenants(1, tenantSpec{rate: s.getCapacityRPS(), size: drawHeavyTailedSize})
+	}},
+	{"slowdown-on-16-shards", func(s *scenario) {
+		s.shards = 16
+		s.addTenants(48, tenantSpec{floorRPS: 1500, rate: 1500, size: drawInteractiveSize})
+		s.addTenants(16, tenantSpec{rate: 2000, size: drawInteractiveSize})
+		s.setWorkerFault(s.measureFrom, s.workers/4, simulator.Fault{Slowdown: 5})
+	}},
 	{"step-on-shards-without-cancel", func(s *scenario) {
 		s.shards = testShardCount
 		s.cancelDelay = func(int) time.Duration { return neverCancels }

@@ -255,7 +255,7 @@ func (s *workerSelector) checkProposedWorkers(job *Job, tier setMask) (*worker, 
 		}
 		// The reasons ascend from unknown over full and slow to outside the subset; the highest is reported.
 		switch w := s.inventory.lookUpWorker(id); {
-		case w == nil || w.pool != job.flow.pool || w.position < 0:
+		case w == nil || w.pool != job.flow.pool || !w.countsAsCapacity:
 			override = max(override, protocol.OverrideUnknownWorker)
 		case w.state != stateNormal ||
 			job.isTimely && (w.hasOverdueJob() || w.isTooSlowFor(job)):

@@ -38,7 +38,12 @@ type worker struct {
 	// prefillTokenTime and unaryTokenTime are the registration's.
 	prefillTokenTime, unaryTokenTime tokenTime
 	addressHash                      uint64
-	catalogVersion                   uint64 // inventory.workersVersion when it was last listed
+	// isListed is set while the catalog has it, and isOwned while it is in this shard's cell.
+	// isInInventory is set while inventory.workers or newWorkers has it.
+	isListed, isOwned, isFollowed, isInInventory bool
+	// isCountedNonPreemptive is nonPreemptive under pool.countedDeadline, and is also kept for an unfollowed worker.
+	isCountedNonPreemptive bool
+	_                      [3]byte
 	// preference is the decayed count of the learner's proposals of this worker for large jobs.
 	preference                  float32
 	capacityRPS, capacityTokens uint32
@@ -92,9 +97,15 @@ type poolTotals struct {
 // pool schedules one model.
 type pool struct {
 	model   protocol.ModelID
-	workers []*worker // those that count as capacity, by address
+	workers []*worker // the followed ones that count as capacity, by address
 	sets    workerSets
 	totals  poolTotals
+	poolCapacity
+	scope scope
+	// isLayoutStale is set until layOutWorkers.
+	isLayoutStale bool
+	// countedDeadline is the minDeadline of nonPreemptiveCount.
+	countedDeadline float64
 	layout
 	budgets
 	cancellation
@@ -158,6 +169,7 @@ func (p *pool) refreshWorker(w *worker) {
 		if w.slots > 0 {
 			totals.slots, totals.assigned, totals.free = w.slots, w.assigned, max(w.slots-w.assigned, 0)
 		}
+	case w.countsAsCapacity && w.state == stateNormal: // Its jobs run normally, although the shard does not follow it.
 	case w.position >= 0:
 		sets = w.classifyAvoidedWorker()
 		if w.state == stateSlow {

@@ -88,7 +88,7 @@ type WorkerState struct {
 	Reason string
 }
 
-// GetWorkerStates returns the state of each worker in the catalog, in ID order.
+// GetWorkerStates returns the state of each worker that the shard follows, in ID order.
 func (s *Scheduler) GetWorkerStates() []WorkerState {
 	states := make([]WorkerState, len(s.inventory.workers))
 	for index, w := range s.inventory.workers {

@@ -83,10 +83,10 @@ func (p *pool) getExclusiveLimit() int32 { return int32(p.slotCount) - p.getRese
 
 // getReservedSlots returns the slots that no job may pin. They also cover the loss of a worker of a small pool.
 func (p *pool) getReservedSlots() int32 {
-	if len(p.workers) < 2 {
+	if p.workerCount < 2 {
 		return p.reserve
 	}
-	return max(p.reserve, min(p.minNormalSlots, p.reserve+p.reserve/int32(len(p.workers)-1)))
+	return max(p.reserve, min(p.minNormalSlots, p.reserve+p.reserve/int32(p.workerCount-1)))
 }
 
 // canEverRun reports whether a best-effort job fits the slots that it may use.

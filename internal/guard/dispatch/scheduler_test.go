@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/floorguard/floorguard/internal/guard/control"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
@@ -178,11 +179,16 @@ func TestFeedAndDemand(t *testing.T) {
 	assert.GreaterOrEqual(t, demand[0].Reserve, uint32(testSlots))
 }
 
-func getAllottedSlots(workerCount int, weights []uint32) (slotsByShard [][]int32) {
+func getAllottedSlots(workerCount int, weights []uint32, earlierWeights ...[]uint32) (slotsByShard [][]int32) {
 	s := newScenario(fastCancel, shortCommit)
 	s.workers, s.shards = workerCount, len(weights)
-	current := s.buildCatalog().
-		Apply(&catalog.Change{Allotments: []catalog.Allotment{{Model: testModel, Weights: weights}}})
+	current := s.buildCatalog()
+	for _, step := range append(earlierWeights, weights) {
+		allotment := catalog.Allotment{Model: testModel, Weights: step}
+		current = current.Apply(&catalog.Change{
+			Allotments: []catalog.Allotment{allotment}, WorkerCells: control.AssignWorkerCells(current, allotment),
+		})
+	}
 	for shard := range weights {
 		scheduler := New(Config{Shard: protocol.ShardID(shard)})
 		scheduler.SetCatalog(testEpoch, current)
@@ -223,10 +229,11 @@ func TestAllotmentsPartitionTheSlots(t *testing.T) {
 }
 
 func TestSmallWeightChangeMovesFewSlots(t *testing.T) {
-	// Each of two boundaries moves by 2%. With stripes, the middle shard gains and loses slots on the same workers.
-	for workerCount, movedFraction := range map[int]float64{maxStripedPartCount: 2 * 0.02, 100: 0.02} {
+	// With stripes, the middle shard gains and loses slots on the same workers. With cells, it keeps its workers.
+	const movedFraction = 0.02
+	for _, workerCount := range []int{1000, 100} {
 		before := getAllottedSlots(workerCount, []uint32{50, 25, 25})
-		after := getAllottedSlots(workerCount, []uint32{48, 25, 27})
+		after := getAllottedSlots(workerCount, []uint32{48, 25, 27}, []uint32{50, 25, 25})
 		var moved int32
 		for shard := range before {
 			for index := range before[shard] {

@@ -50,6 +50,7 @@ func (s *scenario) runWithControl() *cluster {
 			if next := control.AllotSlots(uint64(s.workers*s.slots), weights, demands); next != nil {
 				weights, change.Allotments = next, []catalog.Allotment{{Model: testModel, Weights: next}}
 			}
+			change.WorkerCells = control.AssignWorkerCells(c.catalog, catalog.Allotment{Model: testModel, Weights: weights})
 			c.Schedule(50*time.Millisecond+s.commitDelay, func() {
 				c.catalog = c.catalog.Apply(&change)
 				for _, scheduler := range c.schedulers {

@@ -99,6 +99,8 @@ type Change struct {
 	Clocks Clocks
 	// ListedModels replace the catalog's entries of the same IDs.
 	ListedModels []ListedModel
+	// WorkerCells replace the catalog's entries of the same workers. RemovedWorkers applies afterwards.
+	WorkerCells []WorkerCell
 	// Checkpoint does not alter the catalog.
 	Checkpoint CheckpointPart
 }
@@ -193,11 +195,12 @@ func (h *Change) Code(c *codec.Coder) {
 		codec.Flags(c, &h.ReplacesFutureContracts)
 		codec.Slice(c, &h.FutureContracts)
 		codec.Slice(c, &h.ListedModels)
+		codec.Slice(c, &h.WorkerCells)
 	} else if c.IsDecoding() {
 		h.Clocks = Clocks{}
 		h.FutureContracts, h.ReplacesFutureContracts = nil, false
 		h.Survival, h.Traffic, h.Revocations = SurvivalUnset, nil, nil
-		h.ListedModels = nil
+		h.ListedModels, h.WorkerCells = nil, nil
 	}
 }
 
@@ -236,6 +239,7 @@ type Catalog struct {
 	ResultStores     []ResultStore
 	Gateways         Gateways
 	ListedModels     []ListedModel
+	WorkerCells      List[WorkerCell]
 	// FutureContracts start after the first window of the latest plan. They are in CompareContracts order.
 	FutureContracts []Contract
 	// GatewayRegistryStart is the time from which gateways register. Those of releases up to 0.3.1 did not.
@@ -290,6 +294,7 @@ func (c *Catalog) applyChange(change *Change, reusesWorkers bool) *Catalog {
 	next.Models = merge(c.Models, change.Models, func(m *Model) uint64 { return uint64(m.ID) })
 	next.Keys = Put(c.Keys, change.Keys...)
 	next.Workers = applyWorkers(c.Workers, change, reusesWorkers)
+	next.WorkerCells = applyWorkerCells(c.WorkerCells, change)
 	next.Allotments = merge(c.Allotments, change.Allotments, func(a *Allotment) uint64 { return uint64(a.Model) })
 	next.Suspects = merge(c.Suspects, change.Suspects, func(s *Suspects) uint64 { return uint64(s.Model) })
 	next.HeldSlots = merge(c.HeldSlots, change.HeldSlots, func(m *ModelHeldSlots) uint64 { return uint64(m.Model) })
@@ -381,6 +386,7 @@ func (c *Catalog) Snapshot() *Change {
 		Traffic:            c.Traffic,
 		ResultStores:       c.ResultStores,
 		ListedModels:       c.ListedModels,
+		WorkerCells:        c.WorkerCells.ToSlice(),
 
 		FutureContracts:         c.FutureContracts,
 		ReplacesFutureContracts: len(c.FutureContracts) > 0,

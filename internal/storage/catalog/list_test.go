@@ -45,7 +45,10 @@ func TestListMatchesAMapAndKeepsEarlierVersions(t *testing.T) {
 	for index, state := range states {
 		require.Equal(t, expected[index], collectSlots(state))
 		require.Len(t, expected[index], state.Workers.Len())
-		require.True(t, slices.IsSortedFunc(state.Workers.ToSlice(), func(a, b catalog.Worker) int { return int(a.ID) - int(b.ID) }))
+		require.True(
+			t,
+			slices.IsSortedFunc(state.Workers.ToSlice(), func(a, b catalog.Worker) int { return int(a.ID) - int(b.ID) }),
+		)
 		for range 20 {
 			id := drawID()
 			require.Equal(t, expected[index][id] != 0, state.GetWorker(id) != nil)
@@ -68,7 +71,9 @@ func newKeyChange(id int) *catalog.Change {
 	name := fmt.Sprint("tenant-", id)
 	return &catalog.Change{
 		Tenants: []catalog.Tenant{{ID: protocol.TenantID(id), Name: name}},
-		Keys:    []catalog.Key{{ID: protocol.KeyID(id), Tenant: protocol.TenantID(id), Hash: catalog.HashSecret([]byte(name))}},
+		Keys: []catalog.Key{
+			{ID: protocol.KeyID(id), Tenant: protocol.TenantID(id), Hash: catalog.HashSecret([]byte(name))},
+		},
 	}
 }
 

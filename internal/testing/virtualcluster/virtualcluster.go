@@ -157,6 +157,7 @@ func BuildCatalog(model string, shardCount int, workers []protocol.Registration,
 		registration.Model = model
 		worker := catalog.Worker{ID: protocol.WorkerID(index + 1), ModelID: Model, Registration: registration}
 		change.Workers = append(change.Workers, worker)
+		change.Models[0].LiveWorkers++
 		change.Models[0].LiveSlots += uint64(registration.Slots)
 		change.Models[0].LiveCapacityRPS += uint64(registration.CapacityRPS)
 	}
