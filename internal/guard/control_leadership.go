@@ -83,7 +83,7 @@ func (l *controlLeadership) run() {
 		var answers []control.Answer
 		l.update(func() { answers = l.sequencer.FinishStep(after) })
 		for _, answer := range answers {
-			node.router.RouteLeases(answer.Via, answer.Leases)
+			node.router.RouteSummaryAnswer(answer.Via, answer.SummaryAnswer)
 		}
 		call = l.waitForStep()
 	}
@@ -170,17 +170,17 @@ func (h *controlHost) submitCommand(
 	}
 }
 
-// handleHeartbeats reports whether this process leads the control group.
-func (h *controlHost) handleHeartbeats(via protocol.MemberID, heartbeats *protocol.Heartbeats) bool {
+// handleSummary reports whether this process leads the control group.
+func (h *controlHost) handleSummary(via protocol.MemberID, summary *protocol.HeartbeatSummary) bool {
 	l := h.leadership.Load()
 	if l == nil {
 		return false
 	}
-	l.update(func() {
-		if leases := l.sequencer.AnswerHeartbeats(h.node.time.getMonotonic(), via, heartbeats); leases != nil {
-			h.node.router.RouteLeases(via, leases)
-		}
-	})
+	var answer *protocol.SummaryAnswer
+	l.update(func() { answer = l.sequencer.AnswerSummary(h.node.time.getMonotonic(), via, summary) })
+	if answer != nil {
+		h.node.router.RouteSummaryAnswer(via, answer)
+	}
 	return true
 }
 

@@ -39,7 +39,6 @@ func getWritableConn(l *link) *relayConn {
 type peer struct {
 	member           catalog.Member
 	raft, relay      link
-	batchPacer       flushPacer
 	catalogTime      atomic.Int64  // from its last pong
 	workRate         atomic.Uint64 // likewise
 	stealPercent     atomic.Uint32 // likewise
@@ -235,12 +234,8 @@ func (s *peerSet) relay(to protocol.MemberID, frame protocol.Frame, message code
 		return false
 	}
 	conn.Enqueue(frame, message)
-	if routing.IsBatched(frame) {
-		peer.batchPacer.scheduleFlush(conn.Conn, routing.BatchFlushInterval)
-	} else {
-		s.node.router.unflushedPeers.add(conn)
-		s.node.gatewayLoop.RequestRound()
-	}
+	s.node.router.unflushedPeers.add(conn)
+	s.node.gatewayLoop.RequestRound()
 	return true
 }
 

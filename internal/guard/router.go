@@ -8,7 +8,6 @@ import (
 	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/net/transport"
-	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 // router connects a routing.Server to the network, and is its routing.ServerProcess.
@@ -18,6 +17,7 @@ type router struct {
 	gateways gatewayTracker
 
 	unflushedPeers, unflushedGateways relayQueue
+	summaryPacer                      flushPacer
 }
 
 // acceptedConn is the connection of a gateway, a worker process or a peer.
@@ -66,30 +66,10 @@ func (r *router) serveConn(conn *transport.Conn) {
 		})
 		return
 	}
-	var announced []catalog.Member
 	for {
 		frame, payload, err := conn.Read()
-		if err != nil {
-			return
-		}
-		if conn.Peer.Role == pki.RoleWorker && r.node.IsCatalogFresh() {
-			if members := r.node.GetCatalog().Members; !catalog.IsSameList(members, announced) {
-				announced = members
-				conn.Send(protocol.FrameGuardList, buildGuardList(members))
-			}
-		}
-		if handle(frame, payload) != nil {
+		if err != nil || handle(frame, payload) != nil {
 			return
 		}
 	}
-}
-
-func buildGuardList(members []catalog.Member) *protocol.GuardList {
-	list := new(protocol.GuardList)
-	for _, member := range members {
-		if !member.Removed {
-			list.Addresses = append(list.Addresses, member.Address)
-		}
-	}
-	return list
 }

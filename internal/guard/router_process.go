@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -125,8 +126,27 @@ func (r *router) EnqueueRequest(id protocol.ShardID, via protocol.MemberID, payl
 	return isAdded, err
 }
 
-func (r *router) DeliverHeartbeats(via protocol.MemberID, heartbeats *protocol.Heartbeats) bool {
-	return r.node.control.handleHeartbeats(via, heartbeats)
+func (r *router) ScheduleSummaries() {
+	r.summaryPacer.scheduleFlush(routing.SummaryInterval, func() { r.SendSummaries(r.node.time.getMonotonic()) })
+}
+
+func (r *router) SendLeases(answers iter.Seq[*protocol.Leases]) {
+	var conns []*relayConn
+	for leases := range answers {
+		if worker, isConnected := r.GetReplyRoute(pki.RoleWorker, leases.Process); isConnected && !worker.HasEpochEnded() {
+			worker.Enqueue(protocol.FrameLeases, leases)
+			conns = append(conns, &worker.relayConn)
+		}
+	}
+	go func() { // One goroutine leaves the other cores to requests.
+		for _, conn := range conns {
+			conn.Flush()
+		}
+	}()
+}
+
+func (r *router) DeliverSummary(via protocol.MemberID, summary *protocol.HeartbeatSummary) bool {
+	return r.node.control.handleSummary(via, summary)
 }
 
 func (r *router) DeliverShardReport(report *protocol.ShardReport) bool {

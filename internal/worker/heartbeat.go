@@ -189,6 +189,13 @@ func (s *heartbeatSender) handleGuardList(list protocol.GuardList) {
 	// A random order spreads the worker processes.
 	rand.Shuffle(len(discovered), func(i, j int) { discovered[i], discovered[j] = discovered[j], discovered[i] })
 	s.selector.SetDiscoveredGuards(discovered)
+	var preferred []int
+	for _, address := range list.Preferred {
+		if index := slices.Index(s.addresses, address); index >= 0 {
+			preferred = append(preferred, index)
+		}
+	}
+	s.selector.SetPreferredGuards(s.agent.getMonotonic(), preferred, rand.N(max(len(preferred), 1)))
 }
 
 func (s *heartbeatSender) handleAnswer(index int, conn *transport.Conn) {

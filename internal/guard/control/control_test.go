@@ -295,12 +295,12 @@ func TestElectionShortensNoLease(t *testing.T) {
 func TestLeaderWithAnOverdueCommitAnswersNoHeartbeat(t *testing.T) {
 	c := newCluster(t, 1, 1)
 	sequencer := control.NewSequencer(c.catalog, 0)
-	heartbeats := &protocol.Heartbeats{Workers: []protocol.Heartbeat{{Incarnation: 1}}}
+	summary := &protocol.HeartbeatSummary{Processes: []protocol.Heartbeats{{Workers: []protocol.Heartbeat{{Incarnation: 1}}}}}
 	change, err := sequencer.BeginStep(0, c.now, 0, nil)
 	require.NoError(t, err)
 	sequencer.FinishStep(c.catalog.Apply(change))
-	require.NotNil(t, sequencer.AnswerHeartbeats(control.StepInterval, 0, heartbeats))
-	require.Nil(t, sequencer.AnswerHeartbeats(2*control.StepInterval, 0, heartbeats))
+	require.NotNil(t, sequencer.AnswerSummary(control.StepInterval, 0, summary))
+	require.Nil(t, sequencer.AnswerSummary(2*control.StepInterval, 0, summary))
 }
 
 func TestLeaderListensBeforeItExpiresAWorkerAfterAShortOutage(t *testing.T) {

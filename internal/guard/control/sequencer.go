@@ -21,10 +21,10 @@ const (
 	maxDeferredAnswers = 65536
 )
 
-// Answer is the answer to heartbeats that entered the cluster at the guard Via.
+// Answer is the answer to a summary of the guard Via.
 type Answer struct {
-	Via    protocol.MemberID
-	Leases *protocol.Leases
+	Via protocol.MemberID
+	*protocol.SummaryAnswer
 }
 
 // Sequencer paces a Leader's steps, and delays answers until a commit confirms them.
@@ -72,28 +72,25 @@ func (s *Sequencer) FinishStep(current *catalog.Catalog) []Answer {
 	s.SetCatalog(current)
 	s.confirmedUntil = s.lastStep + commitValidity
 	for _, answer := range s.committing {
-		answer.Leases.Elapsed = current.Elapsed
+		answer.Common.Elapsed = current.Elapsed
 	}
 	return s.committing
 }
 
-// AnswerHeartbeats returns the answer to a plain renewal while commits succeed.
+// AnswerSummary returns the answer to plain renewals while commits succeed.
 // Otherwise it returns nil, and a later FinishStep returns the answer.
-func (s *Sequencer) AnswerHeartbeats(
+func (s *Sequencer) AnswerSummary(
 	monotonic time.Duration,
 	via protocol.MemberID,
-	heartbeats *protocol.Heartbeats,
-) *protocol.Leases {
-	leases := s.HandleHeartbeats(heartbeats)
-	if monotonic < s.confirmedUntil &&
-		!slices.ContainsFunc(
-			leases.Workers,
-			func(lease protocol.Lease) bool { return lease.State != protocol.LeaseGranted },
-		) {
-		return leases
+	summary *protocol.HeartbeatSummary,
+) *protocol.SummaryAnswer {
+	answer := s.HandleSummary(summary)
+	isUndecided := func(exception protocol.LeaseException) bool { return exception.State != protocol.LeaseGranted }
+	if monotonic < s.confirmedUntil && !slices.ContainsFunc(answer.Exceptions, isUndecided) {
+		return answer
 	}
 	if len(s.deferred) < maxDeferredAnswers {
-		s.deferred = append(s.deferred, Answer{via, leases})
+		s.deferred = append(s.deferred, Answer{via, answer})
 	}
 	return nil
 }

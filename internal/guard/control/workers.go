@@ -112,29 +112,34 @@ func (t *workerTracker) isNameInUse(registration *protocol.Registration) bool {
 	return owner != nil && owner.Liveness < catalog.Expired && owner.Address != registration.Address
 }
 
-// HandleHeartbeats notes the renewals and returns the answer. The caller sends it
+// HandleSummary notes the renewals and returns the answer. The caller sends it
 // after the next change commits, which shows that this leader was not deposed.
-func (l *Leader) HandleHeartbeats(heartbeats *protocol.Heartbeats) *protocol.Leases {
-	leases := &protocol.Leases{
-		Process: heartbeats.Process,
-		Elapsed: l.catalog.Elapsed,
-		Workers: make([]protocol.Lease, len(heartbeats.Workers)),
-
+func (l *Leader) HandleSummary(summary *protocol.HeartbeatSummary) *protocol.SummaryAnswer {
+	answer := &protocol.SummaryAnswer{Sequence: summary.Sequence, Common: protocol.Leases{
+		Elapsed:            l.catalog.Elapsed,
 		AreKeysSuspended:   l.catalog.Restore.Suspension.CoversAPIKeys(),
 		OldestResultWindow: l.catalog.GetOldestResultWindow(),
-	}
+	}}
 	if store := l.catalog.GetResultStore(); store != catalog.LocalResultStore {
-		leases.ResultStore = store
+		answer.Common.ResultStore = store
 	}
 	for _, shard := range l.catalog.Shards {
 		if report, found := l.reports[shard.ID]; !found || l.catalog.Elapsed-report.receivedAt > reportTimeout {
-			leases.SilentShards = append(leases.SilentShards, shard.ID)
+			answer.Common.SilentShards = append(answer.Common.SilentShards, shard.ID)
 		}
 	}
-	for index := range heartbeats.Workers {
-		leases.Workers[index] = l.handleHeartbeat(&heartbeats.Workers[index], heartbeats)
+	var index uint32
+	for position := range summary.Processes {
+		process := &summary.Processes[position]
+		for position := range process.Workers {
+			lease := l.handleHeartbeat(&process.Workers[position], process)
+			if lease != protocol.NewPlainLease(lease.Incarnation) {
+				answer.Exceptions = append(answer.Exceptions, protocol.LeaseException{Index: index, Lease: lease})
+			}
+			index++
+		}
 	}
-	return leases
+	return answer
 }
 
 // ListWorkerProblems returns the problems in each worker's latest heartbeat, if it had any.

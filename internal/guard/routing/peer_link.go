@@ -33,7 +33,8 @@ type PeerLink[C Conn] struct {
 type LinkStatus struct {
 	// IsSilent is true without a connection, or after silentPingCount unanswered pings.
 	IsSilent bool
-	// SilentPeers and Routes are those of the peer's last protocol.Pong. They are immutable.
+	// HasGateway, SilentPeers and Routes are those of the peer's last protocol.Pong. They are immutable.
+	HasGateway  bool
 	SilentPeers []protocol.MemberID
 	Routes      []protocol.Route
 }
@@ -67,7 +68,9 @@ func (l *PeerLink[C]) HandleConnect(now time.Duration, conn C) {
 func (l *PeerLink[C]) HandlePong(pong *protocol.Pong) {
 	l.unansweredCount.Store(0)
 	if pong.Sent != 0 {
-		l.lastStatus.Store(&LinkStatus{SilentPeers: slices.Clone(pong.SilentPeers), Routes: slices.Clone(pong.Routes)})
+		l.lastStatus.Store(&LinkStatus{
+			HasGateway: pong.HasGateway, SilentPeers: slices.Clone(pong.SilentPeers), Routes: slices.Clone(pong.Routes),
+		})
 	}
 }
 

@@ -3,23 +3,12 @@
 package routing
 
 import (
-	"time"
-
 	"github.com/floorguard/floorguard/internal/guard/shard"
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/net/transport"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
-
-// BatchFlushInterval is the least time between two packets to a peer with frames for which IsBatched is true.
-// Other relayed frames leave with a leader's step, or else with the round of the process's event loop.
-const BatchFlushInterval = 10 * time.Millisecond
-
-// IsBatched reports whether a relayed frame is off the path of requests.
-func IsBatched(frame protocol.Frame) bool {
-	return frame == protocol.FrameHeartbeats || frame == protocol.FrameLeases
-}
 
 // Process is the connections and replicas of a guard process. No method retains a payload.
 type Process interface {
@@ -40,15 +29,13 @@ type Process interface {
 	SendReplies(replies []shard.Reply)
 	// ForwardReply sends a relayed reply to a gateway that is connected here.
 	ForwardReply(gateway protocol.Incarnation, payload []byte)
-	// SendLeases sends an answer to a worker process that is connected here.
-	SendLeases(leases *protocol.Leases)
 	// SendStop sends a Stop to its worker.
 	SendStop(stop *protocol.Stop)
 
 	// EnqueueRequest reports whether the shard's input queue had room for the encoded request.
 	EnqueueRequest(id protocol.ShardID, via protocol.MemberID, payload []byte) (bool, error)
 	// Each Deliver method reports whether the process leads the message's group, and so took it.
-	DeliverHeartbeats(via protocol.MemberID, heartbeats *protocol.Heartbeats) bool
+	DeliverSummary(via protocol.MemberID, summary *protocol.HeartbeatSummary) bool
 	DeliverShardReport(report *protocol.ShardReport) bool
 	DeliverGatewayRegistration(registration *protocol.GatewayRegistration) bool
 	DeliverStopReply(reply *protocol.StopReply) bool
@@ -74,20 +61,14 @@ func (r *Router) RouteFrame(via protocol.MemberID, frame protocol.Frame, payload
 			r.Process.ForwardReply(header.Gateway, payload)
 		}
 		return err
-	case protocol.FrameHeartbeats:
-		return HandleMessage(payload, func(heartbeats *protocol.Heartbeats) {
-			if !r.Process.DeliverHeartbeats(via, heartbeats) && via == r.Self {
-				r.relayToLeader(protocol.ControlGroup, frame, transport.Raw(payload))
-			}
-		})
+	case protocol.FrameHeartbeatSummary:
+		return HandleMessage(payload, func(summary *protocol.HeartbeatSummary) { r.Process.DeliverSummary(via, summary) })
 	case protocol.FrameGatewayRegistration:
 		return HandleMessage(payload, func(registration *protocol.GatewayRegistration) {
 			if !r.Process.DeliverGatewayRegistration(registration) && via == r.Self {
 				r.relayToControlLeader(frame, registration)
 			}
 		})
-	case protocol.FrameLeases:
-		return HandleMessage(payload, r.Process.SendLeases)
 	case protocol.FrameShardReport:
 		return HandleMessage(payload, func(report *protocol.ShardReport) { r.Process.DeliverShardReport(report) })
 	case protocol.FrameStop:
@@ -193,15 +174,6 @@ func (r *Router) routeStop(stop *shard.Stop) {
 func (r *Router) RouteStopReply(reply *protocol.StopReply) {
 	if !r.Process.DeliverStopReply(reply) {
 		r.relayToLeader(reply.Shard.Group(), protocol.FrameStopReply, reply)
-	}
-}
-
-// RouteLeases routes the control leader's answer to heartbeats that entered the cluster at via.
-func (r *Router) RouteLeases(via protocol.MemberID, leases *protocol.Leases) {
-	if via == r.Self {
-		r.Process.SendLeases(leases)
-	} else {
-		r.Process.RelayFrame(via, protocol.FrameLeases, leases)
 	}
 }
 

@@ -2,6 +2,7 @@ package routing
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 // allowedFrames is what each role may send to a guard.
@@ -28,8 +30,8 @@ var allowedFrames = map[pki.Role][]protocol.Frame{
 		protocol.FrameRelayed,
 		protocol.FrameShardRequest,
 		protocol.FrameShardReply,
-		protocol.FrameHeartbeats,
-		protocol.FrameLeases,
+		protocol.FrameHeartbeatSummary,
+		protocol.FrameSummaryAnswer,
 		protocol.FramePing,
 		protocol.FrameSubscribe,
 		protocol.FrameShardReport,
@@ -61,6 +63,10 @@ type ServerProcess interface {
 	DeliverRaftMessage(from protocol.MemberID, message *RaftMessage)
 	// DeliverRelayedRaftMessage does so for a message that came through a third guard.
 	DeliverRelayedRaftMessage(from protocol.MemberID, message *RaftMessage)
+	// ScheduleSummaries arranges a call of Server.SendSummaries, at least SummaryInterval after the previous one.
+	ScheduleSummaries()
+	// SendLeases sends each answer to its worker process, if that is connected here.
+	SendLeases(answers iter.Seq[*protocol.Leases])
 	// DiscardRequests empties the input queue of the shard's local replica, if there is one.
 	DiscardRequests(id protocol.ShardID)
 	// EnqueueRedirectRequest passes request to the shard's local replica, if there is one.
@@ -98,8 +104,9 @@ type Server[C Conn] struct {
 	// CacheSecret, unless nil, goes to guards and workers.
 	CacheSecret atomic.Pointer[protocol.DatedCacheSecret]
 
-	process ServerProcess
-	leaders atomic.Pointer[Leaders]
+	process    ServerProcess
+	leaders    atomic.Pointer[Leaders]
+	heartbeats heartbeatQueue
 
 	mutex   sync.RWMutex // serializes changes of leaders, and protects the fields below
 	clients map[clientKey]*client[C]
@@ -116,6 +123,9 @@ type Connection[C Conn] struct {
 	client *client[C] // nil if the peer is a guard
 	// isMuted is the protocol.Ping.MutesAnnouncements of the last Ping.
 	isMuted atomic.Bool
+	// announcedMembers and announcedShards are the lists behind the last protocol.GuardList.
+	announcedMembers []catalog.Member
+	announcedShards  []catalog.Shard
 }
 
 type clientKey struct {
@@ -198,35 +208,11 @@ func (s *Server[C]) GetReplyRoute(role pki.Role, incarnation protocol.Incarnatio
 	return conn, false
 }
 
-// hasGateway reports whether any gateway has a connection to this process.
-func (s *Server[C]) hasGateway() bool {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return slices.ContainsFunc(s.leaderWatchers, func(watcher *Connection[C]) bool {
-		return watcher.peer.Role == pki.RoleGateway
-	})
-}
-
-// RouteLeases is Router.RouteLeases, and sets leases.HasGateway.
-func (s *Server[C]) RouteLeases(via protocol.MemberID, leases *protocol.Leases) {
-	leases.HasGateway = s.hasGateway()
-	s.Router.RouteLeases(via, leases)
-}
-
 func (s *Server[C]) getCacheSecret() (secret protocol.DatedCacheSecret) {
 	if current := s.CacheSecret.Load(); current != nil {
 		return *current
 	}
 	return secret
-}
-
-// SendLeases implements that method of Process.
-func (s *Server[C]) SendLeases(leases *protocol.Leases) {
-	leases.HasGateway = leases.HasGateway || s.hasGateway()
-	leases.CacheSecret = s.getCacheSecret().Secret
-	if conn, isConnected := s.GetReplyRoute(pki.RoleWorker, leases.Process); isConnected {
-		conn.Send(protocol.FrameLeases, leases)
-	}
 }
 
 // HandleFrame handles a connection's next frame. After an error the caller closes the connection.
@@ -243,7 +229,7 @@ func (s *Server[C]) HandleFrame(from *Connection[C], frame protocol.Frame, paylo
 			if from.peer.Role == pki.RoleGuard && !ping.MutesAnnouncements {
 				pong.SilentPeers = s.listSilentPeers()
 				pong.Routes = s.listRoutes(pong.SilentPeers)
-				pong.CacheSecret = s.getCacheSecret()
+				pong.CacheSecret, pong.HasGateway = s.getCacheSecret(), s.hasGateway()
 			}
 			from.conn.Enqueue(protocol.FramePong, pong)
 			from.conn.Flush()
@@ -260,10 +246,16 @@ func (s *Server[C]) HandleFrame(from *Connection[C], frame protocol.Frame, paylo
 		if from.client.replyRoute.Load() != from {
 			from.client.replyRoute.Store(from)
 		}
+		if frame == protocol.FrameHeartbeats {
+			s.announceGuards(from)
+			return s.handleHeartbeats(payload)
+		}
 	case !s.process.IsMember(from.via, from.peer.Name):
 		return nil
 	case frame == protocol.FrameRaft:
 		return HandleMessage(payload, func(message *RaftMessage) { s.process.DeliverRaftMessage(from.via, message) })
+	case frame == protocol.FrameSummaryAnswer:
+		return HandleMessage(payload, s.answerHeartbeats)
 	case frame == protocol.FrameRelayed:
 		return s.handleRelayedFrame(from, payload)
 	}

@@ -32,7 +32,7 @@ func (isolatedProcess) GetShardRole(protocol.ShardID) (isHosted, isLeading bool)
 func (isolatedProcess) RelayFrame(protocol.MemberID, protocol.Frame, codec.Codable) bool {
 	return false
 }
-func (isolatedProcess) DeliverHeartbeats(protocol.MemberID, *protocol.Heartbeats) bool { return false }
+func (isolatedProcess) ScheduleSummaries() {}
 
 func TestRepliesFollowTheLastRequestAcrossOverlappingConnections(t *testing.T) {
 	const incarnation = 7

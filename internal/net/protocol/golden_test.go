@@ -41,8 +41,10 @@ func TestGoldenFrames(t *testing.T) {
 			Number: protocol.FrameGatewayRegistration,
 			New:    golden.New[protocol.GatewayRegistration],
 		},
-		"FrameRelayed":         {Number: protocol.FrameRelayed, New: golden.New[routing.RelayedFrame]},
-		"FrameRedirectRequest": {Number: protocol.FrameRedirectRequest, New: golden.New[protocol.RedirectRequest]},
-		"FrameRedirectReply":   {Number: protocol.FrameRedirectReply, New: golden.New[protocol.RedirectReply]},
+		"FrameHeartbeatSummary": {Number: protocol.FrameHeartbeatSummary, New: golden.New[protocol.HeartbeatSummary]},
+		"FrameSummaryAnswer":    {Number: protocol.FrameSummaryAnswer, New: golden.New[protocol.SummaryAnswer]},
+		"FrameRelayed":          {Number: protocol.FrameRelayed, New: golden.New[routing.RelayedFrame]},
+		"FrameRedirectRequest":  {Number: protocol.FrameRedirectRequest, New: golden.New[protocol.RedirectRequest]},
+		"FrameRedirectReply":    {Number: protocol.FrameRedirectReply, New: golden.New[protocol.RedirectReply]},
 	})
 }

@@ -22,7 +22,7 @@ const (
 	FrameCatalogChange   // catalog.Change
 	FrameShardRequest    // ShardRequest: gateway to any guard, which relays it to the leader
 	FrameShardReply      // ShardReply
-	FrameHeartbeats      // Heartbeats: worker to any guard, which relays it to the control leader
+	FrameHeartbeats      // Heartbeats: worker to any guard
 	FrameLeases          // Leases
 	FrameDispatch        // Dispatch
 	FrameDetach          // Detach
@@ -42,21 +42,27 @@ const (
 	FrameLinkOptions     // LinkOptions
 	// FrameGatewayRegistration goes from a gateway to any guard, which relays it to the control leader.
 	FrameGatewayRegistration
-	FrameRelayed         // routing.RelayedFrame: between two guards, through a third
-	FrameRedirectRequest // RedirectRequest
-	FrameRedirectReply   // RedirectReply
+	FrameRelayed          // routing.RelayedFrame: between two guards, through a third
+	FrameRedirectRequest  // RedirectRequest
+	FrameRedirectReply    // RedirectReply
+	FrameHeartbeatSummary // HeartbeatSummary: guard to control leader
+	FrameSummaryAnswer    // SummaryAnswer
 
 )
 
 // GuardList tells a worker the cluster's current guards.
 type GuardList struct {
 	Addresses []string
+	// Preferred has those of Addresses that the worker should use: the guards of one cell, and a fallback.
+	// If it is empty, all are equal.
+	Preferred []string
 }
 
 // Code implements codec.Codable.
 func (l *GuardList) Code(c *codec.Coder) {
 	codec.BeginMessage(c)
 	codec.SliceFunc(c, &l.Addresses, codec.String)
+	codec.SliceFunc(c, &l.Preferred, codec.String)
 }
 
 // Subscribe asks a guard for the catalog.
@@ -114,6 +120,8 @@ type Pong struct {
 	Routes []Route
 	// CacheSecret is zero unless a guard sent the Ping.
 	CacheSecret DatedCacheSecret
+	// HasGateway says that a gateway is connected to this guard. It is false unless a guard sent the Ping.
+	HasGateway bool
 }
 
 // Code implements codec.Codable.
@@ -130,6 +138,7 @@ func (p *Pong) Code(c *codec.Coder) {
 	codec.Slice(c, &p.Leaders)
 	codec.SliceFunc(c, &p.SilentPeers, codec.Uint)
 	codec.Slice(c, &p.Routes)
+	codec.Flags(c, &p.HasGateway)
 	p.CacheSecret.Code(c)
 }
 
@@ -177,7 +186,7 @@ const (
 
 // Heartbeats renews the leases of all the workers that one process hosts.
 type Heartbeats struct {
-	Process Incarnation // of the transport connection; relays route Leases by it
+	Process Incarnation // of the transport connection; the guard routes Leases by it
 	// SentAt is the sender's estimate of the lease clock, at most HeartbeatInterval after the last
 	// Leases.Elapsed that it received. Heartbeats that were delayed, or whose sender receives no
 	// answers, therefore prolong no lease. 0 means now.
@@ -292,12 +301,12 @@ const (
 	LeaseInvalid
 )
 
-// Leases is the control leader's answer to Heartbeats.
+// Leases is a guard's answer to Heartbeats, which it sends once the control leader has confirmed them.
 type Leases struct {
 	Process Incarnation
 	Elapsed time.Duration // the lease clock
 	Workers []Lease
-	// HasGateway says that a gateway is connected to the leader's process, or to the guard that relays this answer.
+	// HasGateway says that a gateway is connected to the worker's guard, or to one of its peers.
 	HasGateway bool
 	// SilentShards are the shards whose leaders have not reported lately, so that they may be unable to commit.
 	SilentShards []ShardID

@@ -29,6 +29,8 @@ func newMessages() []codec.Codable {
 		new(protocol.Pong),
 		new(protocol.Heartbeats),
 		new(protocol.Leases),
+		new(protocol.HeartbeatSummary),
+		new(protocol.SummaryAnswer),
 		new(protocol.ShardReport),
 		new(catalog.Change),
 		new(protocol.BodyBlock),

@@ -24,11 +24,11 @@ type guard struct {
 	workerLinks routing.WorkerLinks[*socket]
 	// lastAccepted has each process's last accepted connection, for ReplyOnLastAccepted.
 	lastAccepted map[protocol.Incarnation]*socket
+	summarizedAt time.Duration
 }
 
 type peer struct {
 	raft, relay routing.PeerLink[*socket]
-	batchPacer  pacer
 	catalogTime protocol.Time
 }
 

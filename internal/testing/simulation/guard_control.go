@@ -80,7 +80,9 @@ func (l *controlLeadership) startStep() {
 	}
 	if l.Bug == KeepExpiredWorkerLease {
 		for worker := range l.Catalog.Get().Workers.All() {
-			l.sequencer.HandleHeartbeats(&protocol.Heartbeats{Workers: []protocol.Heartbeat{{Incarnation: worker.Incarnation}}})
+			l.sequencer.HandleSummary(&protocol.HeartbeatSummary{
+				Processes: []protocol.Heartbeats{{Workers: []protocol.Heartbeat{{Incarnation: worker.Incarnation}}}},
+			})
 		}
 	}
 	var command control.Command
@@ -103,7 +105,7 @@ func (l *controlLeadership) startStep() {
 func (l *controlLeadership) finishStep() {
 	l.isInFlight = false
 	for _, answer := range l.sequencer.FinishStep(l.Catalog.Get()) {
-		l.RouteLeases(answer.Via, answer.Leases)
+		l.RouteSummaryAnswer(answer.Via, answer.SummaryAnswer)
 	}
 	l.scheduleStep()
 }

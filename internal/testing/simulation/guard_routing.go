@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -77,11 +78,7 @@ func (g *guard) RelayFrame(to protocol.MemberID, frame protocol.Frame, message c
 	if !isConnected {
 		return false
 	}
-	if routing.IsBatched(frame) {
-		target.batchPacer.send(connected, routing.BatchFlushInterval, frame, g.encode(message))
-	} else {
-		connected.pacer.send(connected, roundInterval, frame, g.encode(message))
-	}
+	connected.pacer.send(connected, roundInterval, frame, g.encode(message))
 	return true
 }
 
@@ -113,12 +110,21 @@ func (g *guard) ForwardReply(gateway protocol.Incarnation, payload []byte) {
 	}
 }
 
-func (g *guard) SendLeases(leases *protocol.Leases) {
-	if last := g.lastAccepted[leases.Process]; g.Bug == ReplyOnLastAccepted && last != nil {
-		last.Send(protocol.FrameLeases, leases)
-		return
+func (g *guard) ScheduleSummaries() {
+	g.schedule(g.summarizedAt+routing.SummaryInterval-g.now, func() {
+		g.summarizedAt = g.now
+		g.SendSummaries(g.readMonotonic())
+	})
+}
+
+func (g *guard) SendLeases(answers iter.Seq[*protocol.Leases]) {
+	for leases := range answers {
+		if last := g.lastAccepted[leases.Process]; g.Bug == ReplyOnLastAccepted && last != nil {
+			last.Send(protocol.FrameLeases, leases)
+		} else if client, isConnected := g.GetReplyRoute(pki.RoleWorker, leases.Process); isConnected {
+			client.Send(protocol.FrameLeases, leases)
+		}
 	}
-	g.Server.SendLeases(leases)
 }
 
 func (g *guard) EnqueueRequest(id protocol.ShardID, via protocol.MemberID, payload []byte) (bool, error) {
@@ -129,13 +135,13 @@ func (g *guard) EnqueueRequest(id protocol.ShardID, via protocol.MemberID, paylo
 	return isAdded, err
 }
 
-func (g *guard) DeliverHeartbeats(via protocol.MemberID, heartbeats *protocol.Heartbeats) bool {
+func (g *guard) DeliverSummary(via protocol.MemberID, summary *protocol.HeartbeatSummary) bool {
 	l := g.control.leadership
 	if l == nil {
 		return false
 	}
-	if leases := l.sequencer.AnswerHeartbeats(g.readMonotonic(), via, heartbeats); leases != nil {
-		g.RouteLeases(via, leases)
+	if answer := l.sequencer.AnswerSummary(g.readMonotonic(), via, summary); answer != nil {
+		g.RouteSummaryAnswer(via, answer)
 	}
 	l.scheduleStep()
 	return true

@@ -167,9 +167,18 @@ func (w *worker) serveGuard(index int, connected *socket) {
 			w.selector.HandlePong(w.readMonotonic(), index, connected)
 			return
 		}
+		if frame == protocol.FrameGuardList {
+			var preferred []int
+			for _, address := range decode[protocol.GuardList](payload).Preferred {
+				preferred = append(preferred, w.machinesByName[address].index)
+			}
+			w.selector.SetPreferredGuards(w.readMonotonic(), preferred, w.random.IntN(max(len(preferred), 1)))
+			return
+		}
 		if w.selector.HandleAnswer(index, connected) {
 			w.host.GuardSession = session
 		}
+		w.scheduleSelector()
 		w.step(func(now protocol.Time) {
 			leases := decode[protocol.Leases](payload)
 			w.host.ObserveLeaseClock(now, leases.Elapsed)

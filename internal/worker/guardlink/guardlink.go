@@ -27,8 +27,8 @@ const (
 	silenceTimeout = 700 * time.Millisecond
 )
 
-// Selector keeps one connection while that is answered. Otherwise it connects to every guard, so
-// that a control leader receives the heartbeats if any guard can relay them, and then keeps the
+// Selector keeps one connection while that is answered. Otherwise it connects to every guard, or to every preferred
+// one, so that a control leader receives the heartbeats if any of them can reach it. It then keeps the
 // connection that is answered first. C identifies a connection, and its zero value is none.
 type Selector[C comparable] struct {
 	closeConn func(C)
@@ -37,7 +37,8 @@ type Selector[C comparable] struct {
 	// may be unreachable from this machine, so neither kind waits for the other.
 	configured, discovered rotation
 	isDiscoveredNext       bool
-	isAwaitingAnswer       bool
+	preference
+	isAwaitingAnswer bool
 	// The fields below are valid while isAwaitingAnswer. resendAt is 0 unless a resend is scheduled.
 	awaitingSince, nextDialAt, resendAt time.Duration
 	hasDialed                           bool
@@ -63,7 +64,7 @@ func NewSelector[C comparable](now time.Duration, guardCount, firstIndex int, cl
 		configured.indexes = append(configured.indexes, index)
 	}
 	return &Selector[C]{closeConn: closeConn, guards: make([]guardState[C], guardCount), configured: configured,
-		isAwaitingAnswer: true, nextDialAt: now}
+		isAwaitingAnswer: true, nextDialAt: now, preference: preference{answeredIndex: -1, moveIndex: -1}}
 }
 
 // SetDiscoveredGuards replaces the guards to dial besides the configured ones, and retains indexes. Each index is at
@@ -100,6 +101,8 @@ func (s *Selector[C]) awaitAnswer(now, dialDelay time.Duration) {
 	s.nextDialAt = now + dialDelay
 	s.resendAt = 0
 	s.hasDialed = false
+	s.searchInterval = minSearchInterval
+	s.nextSearchAt = s.nextDialAt + minSearchInterval
 	for index := range s.guards {
 		s.guards[index].silentSince = now
 	}
@@ -107,7 +110,10 @@ func (s *Selector[C]) awaitAnswer(now, dialDelay time.Duration) {
 
 // GetNextDeadline returns when to call IsResendDue and BeginDial, if at all.
 func (s *Selector[C]) GetNextDeadline() (at time.Duration, isScheduled bool) {
-	return min(s.nextDialAt, cmp.Or(s.resendAt, s.nextDialAt)), s.isAwaitingAnswer
+	if !s.isAwaitingAnswer {
+		return s.nextMoveAt, s.isAway()
+	}
+	return min(s.nextDialAt, cmp.Or(s.resendAt, s.nextDialAt)), true
 }
 
 // IsResendDue reports whether the caller must send heartbeats before the next regular ones.
@@ -117,7 +123,9 @@ func (s *Selector[C]) IsResendDue(now time.Duration) bool {
 
 // BeginDial returns the index of a guard to dial, if a dial is due. HandleConnect or HandleDialFailure must follow.
 func (s *Selector[C]) BeginDial(now time.Duration) (index int, isDue bool) {
-	if !s.isAwaitingAnswer || now < s.nextDialAt {
+	if !s.isAwaitingAnswer {
+		return s.beginMove(now)
+	} else if now < s.nextDialAt {
 		return 0, false
 	}
 	s.nextDialAt, s.hasDialed = now+dialInterval, true
@@ -126,16 +134,24 @@ func (s *Selector[C]) BeginDial(now time.Duration) (index int, isDue bool) {
 			s.disconnect(index)
 		}
 	}
+	if len(s.preferred.indexes) > 0 {
+		return s.beginBoundedDial(now)
+	}
 	candidates := &s.configured
 	if s.isDiscoveredNext {
 		candidates, s.isDiscoveredNext = &s.discovered, false
 	} else if len(s.discovered.indexes) > 0 {
 		s.nextDialAt, s.isDiscoveredNext = now, true
 	}
+	return s.beginNextDial(now, candidates, nil)
+}
+
+// beginNextDial returns the next of candidates that is not in excluded, and has neither a connection nor a dial.
+func (s *Selector[C]) beginNextDial(now time.Duration, candidates *rotation, excluded []int) (index int, found bool) {
 	for range candidates.indexes {
 		index = candidates.indexes[candidates.next%len(candidates.indexes)]
 		candidates.next++
-		if guard := &s.guards[index]; !guard.isConnected && now >= guard.dialingUntil {
+		if guard := &s.guards[index]; !guard.isConnected && now >= guard.dialingUntil && !slices.Contains(excluded, index) {
 			guard.dialingUntil = now + dialTimeout
 			return index, true
 		}
@@ -144,14 +160,22 @@ func (s *Selector[C]) BeginDial(now time.Duration) (index int, isDue bool) {
 }
 
 // HandleDialFailure takes the failure of a dial to the guard at index.
-func (s *Selector[C]) HandleDialFailure(index int) { s.guards[index].dialingUntil = 0 }
+func (s *Selector[C]) HandleDialFailure(index int) {
+	s.guards[index].dialingUntil = 0
+	if !s.isPreferred(index) {
+		s.nextSearchAt = min(s.nextSearchAt, s.searchedAt+dialInterval) // It has cost that guard no handshake.
+	}
+}
 
 // HandleConnect takes a dialed connection, and reports whether it is kept. If so, the caller sends heartbeats on it.
 func (s *Selector[C]) HandleConnect(now time.Duration, index int, conn C) bool {
 	s.guards[index].dialingUntil = 0
-	if !s.isAwaitingAnswer {
+	if !s.isAwaitingAnswer && (index != s.moveIndex || !s.isAway()) {
 		s.closeConn(conn)
 		return false
+	}
+	if !s.isPreferred(index) {
+		s.replaceSearchConn(now)
 	}
 	s.disconnect(index)
 	s.guards[index] = guardState[C]{conn: conn, isConnected: true, silentSince: now}
@@ -182,11 +206,14 @@ func (s *Selector[C]) HandleAnswer(index int, conn C) bool {
 		return false
 	}
 	for other := range s.guards {
-		if other != index {
+		if other != index && (other != s.moveIndex || s.isPreferred(index)) {
 			s.disconnect(other)
 		}
 	}
-	s.isAwaitingAnswer = false
+	s.isAwaitingAnswer, s.answeredIndex = false, index
+	if s.isPreferred(index) {
+		s.moveIndex, s.moveInterval = -1, minMoveInterval
+	}
 	return true
 }
 
@@ -196,7 +223,9 @@ func (s *Selector[C]) HandleClose(now time.Duration, index int, conn C) {
 		return
 	}
 	s.disconnect(index)
-	if !s.isAwaitingAnswer {
+	if !s.isAwaitingAnswer && index != s.answeredIndex { // A move has failed.
+		return
+	} else if !s.isAwaitingAnswer {
 		s.awaitAnswer(now, redialDelay)
 	}
 	s.nextDialAt = min(s.nextDialAt, now+redialDelay)

@@ -116,3 +116,58 @@ func TestDiscoveredGuardsAreDialedBesideConfiguredOnes(t *testing.T) {
 	f.advanceTime(150 * time.Millisecond)
 	require.Equal(t, []int{0, 1, 4, 2, 5}, f.dialedIndexes)
 }
+
+// newCellFixture returns a selector among 100 guards, whose connection 1, to guard 0, is answered.
+func newCellFixture(t *testing.T, preferred ...int) *fixture {
+	f := newFixture(t, 100)
+	f.SetPreferredGuards(f.now, preferred, 0)
+	return f
+}
+
+// runOutage sends heartbeats to which every connection returns only pongs, and returns the most open connections.
+func (f *fixture) runOutage(duration time.Duration) (maxConnCount int) {
+	for end := f.now + duration; f.now < end; f.advanceTime(200 * time.Millisecond) {
+		conns := f.beginHeartbeats()
+		for _, conn := range conns {
+			f.HandlePong(f.now, f.dialedIndexes[conn-1], conn)
+		}
+		maxConnCount = max(maxConnCount, len(conns))
+	}
+	return maxConnCount
+}
+
+func TestOutageDialsThePreferredGuardsAndFewOthers(t *testing.T) {
+	f := newCellFixture(t, 0, 50, 51, 70)
+	f.runOutage(2 * time.Second)
+	require.Equal(t, []int{0, 50, 51, 70, 1, 2}, f.dialedIndexes)
+	require.Equal(t, 5, f.runOutage(time.Minute))
+	require.Len(t, f.dialedIndexes, 11)
+}
+
+func TestWorkerThatReachesNoPreferredGuardFindsAnotherWithinHalfALease(t *testing.T) {
+	f := newCellFixture(t, 50, 51, 52, 70)
+	f.HandleClose(f.now, 0, 1)
+	for start := f.now; ; f.now += time.Millisecond {
+		require.Less(t, f.now-start, 600*time.Millisecond)
+		if index, isDue := f.BeginDial(f.now); index == 3 {
+			break
+		} else if isDue {
+			f.HandleDialFailure(index)
+		}
+	}
+}
+
+func TestWorkerMovesToAPreferredGuardOnlyOnceThatAnswers(t *testing.T) {
+	f := newCellFixture(t, 50, 51)
+	f.advanceTime(2100 * time.Millisecond)
+	require.Equal(t, []int{1, 2}, f.beginHeartbeats())
+	require.True(t, f.HandleAnswer(0, 1))
+	f.advanceTime(4 * time.Second)
+	require.Equal(t, []int{0, 50, 51}, f.dialedIndexes)
+	require.Equal(t, []int{1, 3}, f.beginHeartbeats())
+	require.True(t, f.HandleAnswer(0, 1))
+	require.True(t, f.HandleAnswer(51, 3))
+	require.Equal(t, []int{2, 1}, f.closedConns)
+	_, isScheduled := f.GetNextDeadline()
+	require.False(t, isScheduled)
+}
