@@ -295,7 +295,9 @@ func TestElectionShortensNoLease(t *testing.T) {
 func TestLeaderWithAnOverdueCommitAnswersNoHeartbeat(t *testing.T) {
 	c := newCluster(t, 1, 1)
 	sequencer := control.NewSequencer(c.catalog, 0)
-	summary := &protocol.HeartbeatSummary{Processes: []protocol.Heartbeats{{Workers: []protocol.Heartbeat{{Incarnation: 1}}}}}
+	summary := &protocol.HeartbeatSummary{
+		Processes: []protocol.Heartbeats{{Workers: []protocol.Heartbeat{{Incarnation: 1}}}},
+	}
 	change, err := sequencer.BeginStep(0, c.now, 0, nil)
 	require.NoError(t, err)
 	sequencer.FinishStep(c.catalog.Apply(change))
