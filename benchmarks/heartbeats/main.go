@@ -97,9 +97,10 @@ func (p *process) serveGuard(index int) {
 func (p *process) handleFrame(now time.Duration, index int, conn *transport.Conn, frame protocol.Frame, data []byte) {
 	var leases protocol.Leases
 	var list protocol.GuardList
+	var pong protocol.Pong
 	switch {
-	case frame == protocol.FramePong:
-		p.selector.HandlePong(now, index, conn)
+	case frame == protocol.FramePong && codec.Decode(data, &pong) == nil:
+		p.selector.HandlePong(now, index, conn, pong.IsControlStalled)
 	case frame == protocol.FrameLeases && codec.Decode(data, &leases) == nil:
 		lostBefore := p.host.Counters.LostRegistrations
 		p.host.ObserveLeaseClock(readClock(), leases.Elapsed)

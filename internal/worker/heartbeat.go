@@ -144,11 +144,13 @@ func (s *heartbeatSender) serveGuard(ctx context.Context, index int, address str
 		}
 	})
 	handleAnswer := func() { s.handleAnswer(index, conn) }
-	handlePong := func() { s.selector.HandlePong(s.agent.getMonotonic(), index, conn) }
 	_ = conn.Serve(func(frame protocol.Frame, payload []byte) (err error) {
 		switch frame {
 		case protocol.FramePong:
-			postEvent(handlePong)
+			var pong protocol.Pong
+			if err = codec.Decode(payload, &pong); err == nil {
+				postEvent(func() { s.selector.HandlePong(s.agent.getMonotonic(), index, conn, pong.IsControlStalled) })
+			}
 		case protocol.FrameLeases:
 			if err = s.agent.handleLeases(payload); err == nil {
 				postEvent(handleAnswer)

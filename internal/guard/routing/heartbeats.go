@@ -3,6 +3,7 @@ package routing
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/pki"
@@ -19,6 +20,8 @@ const (
 	maxSummaryBytes = 256 << 10
 	// maxAnswerDelay is the age at which a summary is dropped. Its workers have sent later heartbeats by then.
 	maxAnswerDelay = 2 * time.Second
+	// stalledCatalogAge is two of the control leader's longest steps.
+	stalledCatalogAge = 200 * time.Millisecond
 )
 
 type openSummary struct {
@@ -28,6 +31,9 @@ type openSummary struct {
 
 // heartbeatQueue holds the heartbeats that have no answer yet.
 type heartbeatQueue struct {
+	// isControlStalled is protocol.Pong.IsControlStalled, as of the last summary.
+	isControlStalled atomic.Bool
+
 	mutex sync.Mutex // protects the fields below
 	// Registrations wait for a commit, and may be refused for a long time, so they have summaries of their own.
 	renewals, registrations []openSummary
@@ -94,13 +100,31 @@ func (s *Server[C]) handleHeartbeats(payload []byte) error {
 
 // SendSummaries sends the waiting heartbeats to the control leader, at the monotonic time now.
 func (s *Server[C]) SendSummaries(now time.Duration) {
-	_, wall := s.process.ReadClocks()
+	clusterTime, wall := s.process.ReadClocks()
+	s.heartbeats.isControlStalled.Store(s.isControlStalled(clusterTime))
 	for _, summary := range s.heartbeats.takeSummaries(now, wall) {
 		if !s.process.DeliverSummary(s.Self, summary) {
 			s.relayToLeader(protocol.ControlGroup, protocol.FrameHeartbeatSummary, summary)
 		}
 	}
 	s.process.FlushRelays()
+}
+
+// isControlStalled also holds while this guard lacks the cluster time, as after a restart of all.
+func (s *Server[C]) isControlStalled(now protocol.Time) bool {
+	isCurrent := func(catalogTime protocol.Time) bool { return now != 0 && now.Sub(catalogTime) < stalledCatalogAge }
+	if isCurrent(s.Catalog.Get().Time) {
+		return false
+	}
+	peers, stalledCount := s.process.ListPeers(), 1
+	for _, peer := range peers {
+		if status := s.process.GetLinkStatus(peer); isCurrent(status.CatalogTime) {
+			return false
+		} else if !status.IsSilent {
+			stalledCount++
+		}
+	}
+	return 2*stalledCount > len(peers)+1
 }
 
 // RouteSummaryAnswer routes the control leader's answer to a summary of the guard via.

@@ -33,7 +33,8 @@ type PeerLink[C Conn] struct {
 type LinkStatus struct {
 	// IsSilent is true without a connection, or after silentPingCount unanswered pings.
 	IsSilent bool
-	// HasGateway, SilentPeers and Routes are those of the peer's last protocol.Pong. They are immutable.
+	// The fields below are those of the peer's last protocol.Pong. They are immutable.
+	CatalogTime protocol.Time
 	HasGateway  bool
 	SilentPeers []protocol.MemberID
 	Routes      []protocol.Route
@@ -69,7 +70,8 @@ func (l *PeerLink[C]) HandlePong(pong *protocol.Pong) {
 	l.unansweredCount.Store(0)
 	if pong.Sent != 0 {
 		l.lastStatus.Store(&LinkStatus{
-			HasGateway: pong.HasGateway, SilentPeers: slices.Clone(pong.SilentPeers), Routes: slices.Clone(pong.Routes),
+			CatalogTime: pong.CatalogTime, HasGateway: pong.HasGateway,
+			SilentPeers: slices.Clone(pong.SilentPeers), Routes: slices.Clone(pong.Routes),
 		})
 	}
 }

@@ -231,6 +231,7 @@ func (s *Server[C]) HandleFrame(from *Connection[C], frame protocol.Frame, paylo
 				pong.Routes = s.listRoutes(pong.SilentPeers)
 				pong.CacheSecret, pong.HasGateway = s.getCacheSecret(), s.hasGateway()
 			}
+			pong.IsControlStalled = from.peer.Role == pki.RoleWorker && s.heartbeats.isControlStalled.Load()
 			from.conn.Enqueue(protocol.FramePong, pong)
 			from.conn.Flush()
 		})

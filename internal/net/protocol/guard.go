@@ -122,6 +122,9 @@ type Pong struct {
 	CacheSecret DatedCacheSecret
 	// HasGateway says that a gateway is connected to this guard. It is false unless a guard sent the Ping.
 	HasGateway bool
+	// IsControlStalled says that a majority of the guards sees no progress of the control group, so that another guard
+	// is unlikely to answer heartbeats. It is false unless a worker sent the Ping.
+	IsControlStalled bool
 }
 
 // Code implements codec.Codable.
@@ -138,7 +141,7 @@ func (p *Pong) Code(c *codec.Coder) {
 	codec.Slice(c, &p.Leaders)
 	codec.SliceFunc(c, &p.SilentPeers, codec.Uint)
 	codec.Slice(c, &p.Routes)
-	codec.Flags(c, &p.HasGateway)
+	codec.Flags(c, &p.HasGateway, &p.IsControlStalled)
 	p.CacheSecret.Code(c)
 }
 

@@ -164,7 +164,7 @@ func (w *worker) serveGuard(index int, connected *socket) {
 	session := core.NewSession(connected)
 	connected.onFrame = func(frame protocol.Frame, payload []byte) {
 		if frame == protocol.FramePong {
-			w.selector.HandlePong(w.readMonotonic(), index, connected)
+			w.selector.HandlePong(w.readMonotonic(), index, connected, decode[protocol.Pong](payload).IsControlStalled)
 			return
 		}
 		if frame == protocol.FrameGuardList {

@@ -101,8 +101,7 @@ func (s *Selector[C]) awaitAnswer(now, dialDelay time.Duration) {
 	s.nextDialAt = now + dialDelay
 	s.resendAt = 0
 	s.hasDialed = false
-	s.searchInterval = minSearchInterval
-	s.nextSearchAt = s.nextDialAt + minSearchInterval
+	s.reduceBackoff(s.nextDialAt)
 	for index := range s.guards {
 		s.guards[index].silentSince = now
 	}
@@ -130,7 +129,7 @@ func (s *Selector[C]) BeginDial(now time.Duration) (index int, isDue bool) {
 	}
 	s.nextDialAt, s.hasDialed = now+dialInterval, true
 	for index, guard := range s.guards {
-		if now-guard.silentSince > silenceTimeout {
+		if now-guard.silentSince > silenceTimeout+s.preferredInterval {
 			s.disconnect(index)
 		}
 	}
@@ -162,8 +161,14 @@ func (s *Selector[C]) beginNextDial(now time.Duration, candidates *rotation, exc
 // HandleDialFailure takes the failure of a dial to the guard at index.
 func (s *Selector[C]) HandleDialFailure(index int) {
 	s.guards[index].dialingUntil = 0
+	// A failed dial has cost its guard no handshake.
 	if !s.isPreferred(index) {
-		s.nextSearchAt = min(s.nextSearchAt, s.searchedAt+dialInterval) // It has cost that guard no handshake.
+		s.nextSearchAt = min(s.nextSearchAt, s.searchedAt+dialInterval)
+		s.searchInterval = max(s.searchInterval/2, minSearchInterval)
+	} else if index == s.lastPreferredIndex && s.preferredInterval > 0 {
+		s.nextPreferredAt -= s.preferredInterval - min(s.preferredInterval, dialInterval)
+		s.preferredInterval /= 2
+		s.lastPreferredIndex = -1
 	}
 }
 
@@ -175,7 +180,7 @@ func (s *Selector[C]) HandleConnect(now time.Duration, index int, conn C) bool {
 		return false
 	}
 	if !s.isPreferred(index) {
-		s.replaceSearchConn(now)
+		s.replaceSearchConn()
 	}
 	s.disconnect(index)
 	s.guards[index] = guardState[C]{conn: conn, isConnected: true, silentSince: now}
@@ -189,12 +194,15 @@ func (s *Selector[C]) disconnect(index int) {
 	}
 }
 
-// HandlePong takes a pong on a connection to the guard at index.
-func (s *Selector[C]) HandlePong(now time.Duration, index int, conn C) {
+// HandlePong takes a pong on a connection to the guard at index, with its IsControlStalled.
+func (s *Selector[C]) HandlePong(now time.Duration, index int, conn C, isControlStalled bool) {
 	if s.guards[index].conn != conn {
 		return
 	}
 	s.guards[index].silentSince = now
+	if isControlStalled {
+		s.stalledUntil = now + stallValidity
+	}
 	if !s.hasDialed {
 		s.nextDialAt = s.awaitingSince + electionTimeout
 	}

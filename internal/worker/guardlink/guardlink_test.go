@@ -67,8 +67,8 @@ func TestOutageReplacesOnlyConnectionsWithoutPongs(t *testing.T) {
 	for round := range 12 {
 		_, shouldPing := f.BeginHeartbeats(f.now)
 		require.Equal(t, round > 0, shouldPing)
-		f.HandlePong(f.now, 1, 2)
-		f.HandlePong(f.now, 2, 3)
+		f.HandlePong(f.now, 1, 2, false)
+		f.HandlePong(f.now, 2, 3, false)
 		f.advanceTime(200 * time.Millisecond)
 	}
 	require.Equal(t, []int{0, 1, 2, 0, 0, 0}, f.dialedIndexes)
@@ -83,7 +83,7 @@ func TestControlElectionCausesResendsAndNoDial(t *testing.T) {
 		f.advanceTime(120 * time.Millisecond)
 		require.True(t, f.IsResendDue(f.now))
 		f.beginHeartbeats()
-		f.HandlePong(f.now, 0, 1)
+		f.HandlePong(f.now, 0, 1, false)
 	}
 	require.Equal(t, []int{0}, f.dialedIndexes)
 	f.advanceTime(70 * time.Millisecond)
@@ -125,11 +125,11 @@ func newCellFixture(t *testing.T, preferred ...int) *fixture {
 }
 
 // runOutage sends heartbeats to which every connection returns only pongs, and returns the most open connections.
-func (f *fixture) runOutage(duration time.Duration) (maxConnCount int) {
+func (f *fixture) runOutage(duration time.Duration, isStalled bool) (maxConnCount int) {
 	for end := f.now + duration; f.now < end; f.advanceTime(200 * time.Millisecond) {
 		conns := f.beginHeartbeats()
 		for _, conn := range conns {
-			f.HandlePong(f.now, f.dialedIndexes[conn-1], conn)
+			f.HandlePong(f.now, f.dialedIndexes[conn-1], conn, isStalled)
 		}
 		maxConnCount = max(maxConnCount, len(conns))
 	}
@@ -138,9 +138,9 @@ func (f *fixture) runOutage(duration time.Duration) (maxConnCount int) {
 
 func TestOutageDialsThePreferredGuardsAndFewOthers(t *testing.T) {
 	f := newCellFixture(t, 0, 50, 51, 70)
-	f.runOutage(2 * time.Second)
+	f.runOutage(2*time.Second, false)
 	require.Equal(t, []int{0, 50, 51, 70, 1, 2}, f.dialedIndexes)
-	require.Equal(t, 5, f.runOutage(time.Minute))
+	require.Equal(t, 5, f.runOutage(time.Minute, false))
 	require.Len(t, f.dialedIndexes, 11)
 }
 
@@ -170,4 +170,23 @@ func TestWorkerMovesToAPreferredGuardOnlyOnceThatAnswers(t *testing.T) {
 	require.Equal(t, []int{2, 1}, f.closedConns)
 	_, isScheduled := f.GetNextDeadline()
 	require.False(t, isScheduled)
+}
+
+func TestStalledControlGroupCausesNoDialAtFirst(t *testing.T) {
+	f := newCellFixture(t, 0, 50, 51, 70)
+	f.runOutage(2400*time.Millisecond, true)
+	require.Equal(t, []int{0}, f.dialedIndexes)
+	require.Equal(t, 2, f.runOutage(time.Minute, true))
+}
+
+func TestUnfinishedHandshakesSlowTheDials(t *testing.T) {
+	f := newCellFixture(t, 0, 50, 51, 70)
+	f.HandleClose(f.now, 0, 1)
+	dialCount := 0
+	for ; f.now < 10*time.Second; f.now += time.Millisecond {
+		if _, isDue := f.BeginDial(f.now); isDue {
+			dialCount++
+		}
+	}
+	require.InDelta(t, 15, dialCount, 1)
 }
