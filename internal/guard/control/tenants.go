@@ -18,7 +18,7 @@ const (
 	planLead = 700 * time.Millisecond
 	// MaxContracts limits the contracts of a cluster.
 	MaxContracts = 5000
-	// maxPlannedContracts limits the contracts over all retained plans.
+	// maxPlannedContracts limits the contracts of the oldest retained plan, plus the changed ones of the later plans.
 	maxPlannedContracts = 4 * MaxContracts
 )
 
@@ -58,11 +58,8 @@ func ApplyTenants(specs []TenantSpec, prune bool) Command {
 		}
 		change.PlansVersion, change.Plans = current.PlansVersion+1, appendPlan(current.Plans, plan)
 		change.ReplacesFutureContracts, change.FutureContracts = true, future
-		plannedCount := 0
-		for _, plan := range change.Plans[max(change.Plans.FindIndex(reservation.GetOldestWindow(change.Time)), 0):] {
-			plannedCount += len(plan.Contracts)
-		}
-		if plannedCount > maxPlannedContracts {
+		retained := change.Plans[max(change.Plans.FindIndex(reservation.GetOldestWindow(change.Time)), 0):]
+		if retained.CountEncodedContracts() > maxPlannedContracts {
 			return errors.New("too many contract changes in the last 8 s; retry shortly")
 		}
 		return nil

@@ -124,7 +124,11 @@ func (h *Change) Code(c *codec.Coder) {
 	codec.SliceFunc(c, &h.RemovedWorkers, codec.Uint[protocol.WorkerID])
 	codec.Slice(c, &h.Allotments)
 	codec.Uint(c, &h.PlansVersion)
-	codec.Slice(c, (*[]Plan)(&h.Plans))
+	if version >= formatVersion {
+		h.Plans.CodeDifferences(c)
+	} else {
+		codec.Slice(c, (*[]Plan)(&h.Plans))
+	}
 	codec.Slice(c, &h.PendingDecreases)
 	if version >= silencesFormatVersion {
 		codec.Slice(c, &h.Silences)

@@ -55,6 +55,8 @@ type deltaBase struct {
 	model       protocol.ModelID
 	keyOffset   int64
 	hasOldRules bool
+	// hasWholePlans is set before version 7, which encodes the differences between plans.
+	hasWholePlans bool
 
 	// The fields below belong to the current record.
 	omitted  omissions
@@ -73,6 +75,7 @@ func (b *deltaBase) codeHeader(c *codec.Coder, header *Header) {
 	header.HasOldRules = b.hasOldRules
 	header.OmitsFreedTickets = version < freedTicketsVersion
 	header.PredatesVersion7 = version < creditsVersion
+	b.hasWholePlans = header.PredatesVersion7
 	if !b.hasOldRules {
 		codec.Uint(c, &header.ArchiveGeneration)
 	}

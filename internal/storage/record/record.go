@@ -273,7 +273,11 @@ func (r *Plans) code(c *codec.Coder, base *deltaBase) {
 		*r = Plans{} // The ledger retains the previous record's slices.
 	}
 	codec.Uint(c, &r.Version)
-	codec.Slice(c, (*[]catalog.Plan)(&r.Plans))
+	if base.hasWholePlans {
+		codec.Slice(c, (*[]catalog.Plan)(&r.Plans))
+	} else {
+		r.Plans.CodeDifferences(c)
+	}
 	if !base.hasOldRules {
 		codec.SliceFunc(c, &r.CapacityRPS, codec.Uint[uint64])
 	}
