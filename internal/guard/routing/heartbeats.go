@@ -63,7 +63,7 @@ func (q *heartbeatQueue) addHeartbeats(heartbeats *protocol.Heartbeats, byteCoun
 	return isFirst
 }
 
-// takeSummaries numbers the first summary of a process by its wall clock, so that it takes no answer to its predecessor.
+// takeSummaries numbers the summaries by the wall clock, so that a restarted guard takes no answer to an old one.
 func (q *heartbeatQueue) takeSummaries(now time.Duration, wall protocol.Time) (summaries []*protocol.HeartbeatSummary) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
