@@ -27,8 +27,8 @@ const (
 	silenceTimeout = 700 * time.Millisecond
 )
 
-// Selector keeps one connection while that is answered. Otherwise it connects to every guard, or to every preferred
-// one, so that a control leader receives the heartbeats if any of them can reach it. It then keeps the
+// Selector keeps one connection while that is answered. Otherwise it connects to every guard, or to a bounded
+// set of them, so that a control leader receives the heartbeats if any of them can reach it. It then keeps the
 // connection that is answered first. C identifies a connection, and its zero value is none.
 type Selector[C comparable] struct {
 	closeConn func(C)
@@ -101,7 +101,9 @@ func (s *Selector[C]) awaitAnswer(now, dialDelay time.Duration) {
 	s.nextDialAt = now + dialDelay
 	s.resendAt = 0
 	s.hasDialed = false
-	s.reduceBackoff(s.nextDialAt)
+	s.searchFrom = s.nextDialAt + searchDelay
+	s.preferredBudget.refund()
+	s.searchBudget.refund()
 	for index := range s.guards {
 		s.guards[index].silentSince = now
 	}
@@ -129,7 +131,7 @@ func (s *Selector[C]) BeginDial(now time.Duration) (index int, isDue bool) {
 	}
 	s.nextDialAt, s.hasDialed = now+dialInterval, true
 	for index, guard := range s.guards {
-		if now-guard.silentSince > silenceTimeout+s.preferredInterval {
+		if now-guard.silentSince > silenceTimeout+s.preferredBudget.getBackoff(preferredBurst, maxPreferredInterval) {
 			s.disconnect(index)
 		}
 	}
@@ -161,14 +163,10 @@ func (s *Selector[C]) beginNextDial(now time.Duration, candidates *rotation, exc
 // HandleDialFailure takes the failure of a dial to the guard at index.
 func (s *Selector[C]) HandleDialFailure(index int) {
 	s.guards[index].dialingUntil = 0
-	// A failed dial has cost its guard no handshake.
-	if !s.isPreferred(index) {
-		s.nextSearchAt = min(s.nextSearchAt, s.searchedAt+dialInterval)
-		s.searchInterval = max(s.searchInterval/2, minSearchInterval)
-	} else if index == s.lastPreferredIndex && s.preferredInterval > 0 {
-		s.nextPreferredAt -= s.preferredInterval - min(s.preferredInterval, dialInterval)
-		s.preferredInterval /= 2
-		s.lastPreferredIndex = -1
+	if s.isPreferred(index) {
+		s.preferredBudget.refund()
+	} else {
+		s.searchBudget.refund()
 	}
 }
 
@@ -180,7 +178,7 @@ func (s *Selector[C]) HandleConnect(now time.Duration, index int, conn C) bool {
 		return false
 	}
 	if !s.isPreferred(index) {
-		s.replaceSearchConn()
+		s.limitSearchConns()
 	}
 	s.disconnect(index)
 	s.guards[index] = guardState[C]{conn: conn, isConnected: true, silentSince: now}

@@ -138,10 +138,11 @@ func (f *fixture) runOutage(duration time.Duration, isStalled bool) (maxConnCoun
 
 func TestOutageDialsThePreferredGuardsAndFewOthers(t *testing.T) {
 	f := newCellFixture(t, 0, 50, 51, 70)
-	f.runOutage(2*time.Second, false)
-	require.Equal(t, []int{0, 50, 51, 70, 1, 2}, f.dialedIndexes)
-	require.Equal(t, 5, f.runOutage(time.Minute, false))
-	require.Len(t, f.dialedIndexes, 11)
+	f.runOutage(600*time.Millisecond, false)
+	require.Equal(t, []int{0, 50, 51, 1, 70, 2, 3}, f.dialedIndexes)
+	require.Equal(t, 9, f.runOutage(time.Minute, false))
+	require.Len(t, f.dialedIndexes, 14)
+	require.Len(t, f.beginHeartbeats(), 5)
 }
 
 func TestWorkerThatReachesNoPreferredGuardFindsAnotherWithinHalfALease(t *testing.T) {
@@ -188,5 +189,5 @@ func TestUnfinishedHandshakesSlowTheDials(t *testing.T) {
 			dialCount++
 		}
 	}
-	require.InDelta(t, 15, dialCount, 1)
+	require.InDelta(t, 22, dialCount, 1, "without a backoff there would be 250")
 }

@@ -5,34 +5,57 @@ import (
 	"time"
 )
 
-// In a cluster of several cells, a worker prefers a few guards. During an outage it also searches the others, in case
-// it can reach only those: with one connection at a time, and ever more slowly.
+// In a cluster of several cells, a worker prefers a few guards. While none answers it also searches the others, because
+// it may reach the control leader only through one of those. Each kind of dial has a burst that fits in a lease, and
+// then slows down. Otherwise guards that are too busy to finish their handshakes would get ever more of them.
 const (
-	// Each dial of a preferred guard doubles the time to the next, unless it fails. Otherwise guards that are too busy
-	// to finish their handshakes would get ever more of them.
-	maxPreferredInterval = 16 * dialInterval
+	preferredBurst, maxPreferredInterval = 6, 16 * dialInterval
+	searchBurst, maxSearchInterval       = 5, 30 * time.Second
+	// searchDelay lets two preferred guards go first.
+	searchDelay = 2 * dialInterval
 	// After a pong that reports a stalled control group, no preferred guard is dialed for stallValidity, which covers
-	// the next heartbeats and their answer. No other one is dialed in the first stalledSearchDelay of the outage.
+	// the next heartbeats and their answer. The search then has no burst, and starts after stalledSearchDelay.
 	stallValidity      = 450 * time.Millisecond
 	stalledSearchDelay = 2500 * time.Millisecond
-	// minSearchInterval leaves the time to dial the preferred guards first. Each search doubles the interval.
-	minSearchInterval = 4 * dialInterval
-	maxSearchInterval = 30 * time.Second
 	// A worker that another guard answers dials a preferred one after minMoveInterval, which each attempt doubles.
 	minMoveInterval = 2 * time.Second
 	maxMoveInterval = time.Minute
 )
 
+// dialBudget paces one kind of dial.
+type dialBudget struct {
+	// spentCount rises with each dial, and falls with each answer and each failed dial, which costs no handshake.
+	spentCount int
+	dialedAt   time.Duration
+}
+
+// getBackoff returns the least time between two dials: 0 within the burst, and then four times as long for each.
+func (b *dialBudget) getBackoff(burst int, limit time.Duration) time.Duration {
+	if b.spentCount < burst {
+		return 0
+	}
+	return min(dialInterval<<(2*(b.spentCount-burst+1)), limit)
+}
+
+func (b *dialBudget) isDue(now time.Duration, burst int, limit time.Duration) bool {
+	return now-b.dialedAt >= max(b.getBackoff(burst, limit), dialInterval)
+}
+
+func (b *dialBudget) spend(now time.Duration, burst int) {
+	const maxExcess = 4 // The backoff is then at its limit.
+	b.spentCount, b.dialedAt = min(b.spentCount+1, burst+maxExcess), now
+}
+
+func (b *dialBudget) refund() { b.spentCount = max(b.spentCount-1, 0) }
+
 type preference struct {
 	// preferred is empty if all guards are equal.
 	preferred rotation
 	// answeredIndex is the guard of the last answer, and moveIndex that of the last beginMove. Each may be -1.
-	answeredIndex, moveIndex                 int
-	searchedAt, nextSearchAt, searchInterval time.Duration
-	nextPreferredAt, preferredInterval       time.Duration
-	lastPreferredIndex                       int
-	stalledUntil                             time.Duration
-	nextMoveAt, moveInterval                 time.Duration
+	answeredIndex, moveIndex      int
+	preferredBudget, searchBudget dialBudget
+	searchFrom, stalledUntil      time.Duration
+	nextMoveAt, moveInterval      time.Duration
 }
 
 // SetPreferredGuards limits the usual dials to indexes, which it retains, starting at position first. Each index is
@@ -41,15 +64,7 @@ func (s *Selector[C]) SetPreferredGuards(now time.Duration, indexes []int, first
 	if !slices.Equal(indexes, s.preferred.indexes) { // Each connection repeats the list.
 		s.preferred = rotation{indexes: indexes, next: first}
 		s.nextMoveAt, s.moveInterval = now+minMoveInterval, minMoveInterval
-		s.reduceBackoff(s.nextDialAt)
 	}
-}
-
-// reduceBackoff follows an answer. One late answer does not show that the guards have recovered.
-func (p *preference) reduceBackoff(firstDialAt time.Duration) {
-	p.preferredInterval = max(p.preferredInterval-dialInterval, 0)
-	p.searchInterval = max(p.searchInterval-p.searchInterval/4, minSearchInterval)
-	p.nextSearchAt = firstDialAt + p.searchInterval
 }
 
 func (p *preference) isPreferred(index int) bool {
@@ -74,24 +89,30 @@ func (s *Selector[C]) beginMove(now time.Duration) (index int, isDue bool) {
 	return index, isDue
 }
 
-// beginBoundedDial returns a preferred guard, or another one if a search is due.
+// beginBoundedDial returns another guard if a search is due, and otherwise a preferred one.
 func (s *Selector[C]) beginBoundedDial(now time.Duration) (index int, isDue bool) {
 	isStalled := now < s.stalledUntil
-	if now >= s.nextSearchAt && (!isStalled || now >= s.awaitingSince+stalledSearchDelay) {
-		return s.beginSearch(now)
-	} else if isStalled || now < s.nextPreferredAt {
+	if now >= s.searchFrom && (!isStalled || now >= s.awaitingSince+stalledSearchDelay) &&
+		s.searchBudget.isDue(now, searchBurst, maxSearchInterval) {
+		if index, isDue = s.beginSearch(now); isDue {
+			if isStalled {
+				s.searchBudget.spentCount = max(s.searchBudget.spentCount, searchBurst+1)
+			}
+			s.searchBudget.spend(now, searchBurst)
+			s.nextDialAt = now
+			return index, true
+		}
+	}
+	if isStalled || !s.preferredBudget.isDue(now, preferredBurst, maxPreferredInterval) {
 		return 0, false
 	}
 	if index, isDue = s.beginNextDial(now, &s.preferred, nil); isDue {
-		s.preferredInterval = min(max(2*s.preferredInterval, dialInterval), maxPreferredInterval)
-		s.nextPreferredAt, s.lastPreferredIndex = now+s.preferredInterval, index
+		s.preferredBudget.spend(now, preferredBurst)
 	}
 	return index, isDue
 }
 
 func (s *Selector[C]) beginSearch(now time.Duration) (index int, isDue bool) {
-	s.searchInterval = min(2*s.searchInterval, maxSearchInterval)
-	s.searchedAt, s.nextSearchAt, s.nextDialAt = now, now+s.searchInterval, now
 	for range 2 {
 		candidates := &s.configured
 		if s.isDiscoveredNext {
@@ -105,8 +126,11 @@ func (s *Selector[C]) beginSearch(now time.Duration) (index int, isDue bool) {
 	return index, isDue
 }
 
-// replaceSearchConn precedes a new connection to a guard that is not preferred.
-func (s *Selector[C]) replaceSearchConn() {
+// limitSearchConns precedes a new connection to a guard that is not preferred. Past the burst, it replaces the others.
+func (s *Selector[C]) limitSearchConns() {
+	if s.searchBudget.spentCount <= searchBurst {
+		return
+	}
 	for other := range s.guards {
 		if !s.isPreferred(other) {
 			s.disconnect(other)
