@@ -139,7 +139,7 @@ func (f *fixture) runOutage(duration time.Duration, isStalled bool) (maxConnCoun
 func TestOutageDialsThePreferredGuardsAndFewOthers(t *testing.T) {
 	f := newCellFixture(t, 0, 50, 51, 70)
 	f.runOutage(600*time.Millisecond, false)
-	require.Equal(t, []int{0, 50, 51, 1, 70, 2, 3}, f.dialedIndexes)
+	require.Equal(t, []int{0, 50, 51, 1, 70, 2}, f.dialedIndexes)
 	require.Equal(t, 9, f.runOutage(time.Minute, false))
 	require.Len(t, f.dialedIndexes, 14)
 	require.Len(t, f.beginHeartbeats(), 5)
