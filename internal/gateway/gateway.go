@@ -26,6 +26,7 @@ import (
 	"github.com/floorguard/floorguard/internal/gateway/allowance"
 	"github.com/floorguard/floorguard/internal/gateway/httpserver"
 	"github.com/floorguard/floorguard/internal/gateway/lifecycle"
+	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/eventloop"
 	"github.com/floorguard/floorguard/internal/net/ops"
 	"github.com/floorguard/floorguard/internal/net/pki"
@@ -228,6 +229,10 @@ func Run(ctx context.Context, config Config) error {
 	go g.sweepStores() // A hung mount can block it.
 	// A proxy without health checks tries another gateway if its connection is refused, but not after an error response.
 	wait.Until(ctx, maxListenDelay, pollInterval, func() bool { return g.checkReadiness() == nil })
+	if errors.As(context.Cause(ctx), new(*codec.TooOldError)) {
+		g.stop()
+		return context.Cause(ctx)
+	}
 	if g.listener, err = g.openListener(peers); err != nil {
 		g.stop()
 		return fmt.Errorf("--listen: %w", err)

@@ -86,5 +86,6 @@ func (c *cluster) assertTooOld(executable string, argv []string) {
 	var exit *exec.ExitError
 	require.ErrorAs(c, err, &exit, output)
 	assert.Equal(c, 1, exit.ExitCode(), output)
+	assert.NotContains(c, output, "gateway listening")
 	assert.Regexp(c, fmt.Sprintf("too old: .* version %d is required.*\n$", nextVersion), output)
 }

@@ -151,7 +151,7 @@ func (s *server) addShard(ctx context.Context, r *request) (any, error) {
 	return result, nil
 }
 
-// resolveReplicas returns the named members or, with no names, as many as shard 0 has. All must be
+// resolveReplicas returns the named members or, with no names, as many as the first cell has. All must be
 // live, because a new shard starts only after each of its replicas has created it.
 func resolveReplicas(
 	current *catalog.Catalog,
@@ -160,7 +160,7 @@ func resolveReplicas(
 ) ([]protocol.MemberID, error) {
 	if len(names) == 0 {
 		candidates := slices.DeleteFunc(listMembers(current), func(member catalog.Member) bool { return !live[member.ID] })
-		count := len(current.Shards[0].Replicas)
+		count := len(current.Shards[current.ListCells()[0]].Replicas)
 		if len(candidates) < count {
 			return nil, fmt.Errorf("a new shard needs %d live guards, found %d", count, len(candidates))
 		}

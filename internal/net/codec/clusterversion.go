@@ -8,6 +8,8 @@ import "fmt"
 //
 // No released layout or rule may change. Raise NewestClusterVersion instead, and make the change depend on
 // Coder.GetClusterVersion or record.Header.ClusterVersion. test/upgrade/next_test.go does so for a test build.
+// Data with a format number of their own, such as Raft messages, log files, results and the guards' JSON requests to
+// each other, are coded in version 0. They too may change only once the catalog has a version that allows it.
 type ClusterVersion uint8
 
 // NewestClusterVersion is the highest version that this release reads and writes.
