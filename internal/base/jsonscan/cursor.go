@@ -63,6 +63,16 @@ func (c *Cursor) ReadKey() (key string, isEscaped bool) {
 	return gjson.Parse(c.Text[start:c.Offset]).Str, true
 }
 
+// ReadText moves past the next value, and returns it decoded if it is a string, or else "".
+func (c *Cursor) ReadText() string {
+	if c.Peek() != '"' {
+		c.SkipValue()
+		return ""
+	}
+	text, _ := c.ReadKey()
+	return text
+}
+
 // SkipValue moves past the next value, which must lie within an object or array.
 func (c *Cursor) SkipValue() {
 	switch c.Peek() {

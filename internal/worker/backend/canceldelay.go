@@ -363,7 +363,7 @@ func (l *load) newScanner(reportStart func()) *eventScanner {
 	var tokenCount int64
 	return &eventScanner{maxEventBytes: maxReplyBytes, handler: eventFunc(func(data []byte) error {
 		d, err := parseDocument(data)
-		_, estimate, finishReason := readChoice(d.choices.Get("0"))
+		estimate, finishReason := d.readFirstChoice()
 		if finishReason == "stop" {
 			l.hasEarlyEnd.Store(true)
 		}

@@ -24,7 +24,7 @@ func (b *Backend) checkHalfClose(ctx context.Context, p *profile) bool {
 	var hasToken, hasFinished bool
 	scanner := eventScanner{maxEventBytes: maxReplyBytes, handler: eventFunc(func(data []byte) error {
 		d, err := parseDocument(data)
-		_, estimate, finishReason := readChoice(d.choices.Get("0"))
+		estimate, finishReason := d.readFirstChoice()
 		hasFinished = hasFinished || isNormalFinish(finishReason)
 		if estimate > 0 {
 			hasToken = true
@@ -54,7 +54,7 @@ func (b *Backend) ignoresUnaryClose(ctx context.Context, p *profile) bool {
 		return nil
 	})
 	d, _ := parseDocument(body) // An invalid body has no finish_reason.
-	_, _, finishReason := readChoice(d.choices.Get("0"))
+	_, finishReason := d.readFirstChoice()
 	wait := time.Since(closedAt)
 	return wait >= trialTimeout || wait > slowCancelDelay && isNormalFinish(finishReason)
 }

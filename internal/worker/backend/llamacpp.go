@@ -3,6 +3,7 @@ package backend
 import (
 	"slices"
 
+	"github.com/floorguard/floorguard/internal/base/jsonscan"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/worker/core"
 )
@@ -18,7 +19,7 @@ func (r *relay) handlePromptProgress(scratch *eventScratch) {
 	isHidden := r.request.hidesPromptProgress
 	if isHidden {
 		choice := scratch.document.choices.Get("0")
-		if estimateMessageTokens(choice.Get("delta")) == 0 {
+		if delta := choice.Get("delta"); !delta.IsObject() || estimateMessageTokens(&jsonscan.Cursor{Text: delta.Raw}) == 0 {
 			return
 		}
 		r.echoedChoices = append(r.echoedChoices, choice.Get("index").Int())

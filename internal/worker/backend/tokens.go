@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"math"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/tidwall/gjson"
 
+	"github.com/floorguard/floorguard/internal/base/jsonscan"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/worker/core"
 )
@@ -157,20 +160,27 @@ func (t *tokenCounter) addDocument(d *document) (summary documentSummary, err er
 	if err := t.request.checkResponseModel(d); err != nil {
 		return summary, err
 	}
-	for _, choice := range d.choices.ForEach {
-		if !choice.IsObject() {
+	cursor := jsonscan.Cursor{Text: "[]"}
+	if d.choices.Type == gjson.JSON {
+		cursor.Text = d.choices.Raw
+	}
+	for cursor.Enter(); cursor.NextItem(); {
+		if cursor.Peek() != '{' {
+			cursor.SkipValue()
 			continue
 		}
-		index, estimate, finishReason := readChoice(choice)
+		start := cursor.Offset
+		index, estimate, finishReason := readChoice(&cursor)
+		choice := cursor.Text[start:cursor.Offset]
 		if isAborted := finishReason == "abort" || finishReason == "rejected"; isAborted && t.contentTokens+estimate == 0 {
 			return summary, errRefusedByFinishReason
 		} else if isAborted || finishReason == "error" {
 			return summary, fmt.Errorf("the server ended a choice with the finish_reason %q", finishReason)
 		}
 		if estimate > 0 && t.request.isStream && t.request.profile.progress == progressOllama &&
-			!choice.Get("delta.tool_calls").Exists() {
+			!gjson.Get(choice, "delta.tool_calls").Exists() {
 			estimate = 1 // Ollama sends an event for each token, and a token such as ";\n//" has two words.
-			t.recordRepetition(choice)
+			t.recordRepetition(gjson.Parse(choice))
 		}
 		summary.choiceCount++
 		t.hasChoice = true
@@ -228,6 +238,9 @@ func (t *tokenCounter) excludeEcho(sequence *sequenceCount, estimate int64) int6
 }
 
 func readCount(object gjson.Result, name string) int64 {
+	if !object.Exists() { // Most events have no counts.
+		return 0
+	}
 	return int64(min(max(object.Get(name).Num, 0), math.MaxUint32))
 }
 
@@ -265,54 +278,87 @@ func (t *tokenCounter) setTotals(prompt, completion int64) {
 	}
 }
 
-// readChoice returns a lower bound of the tokens in a choice's text, reasoning and tool calls.
-func readChoice(choice gjson.Result) (index, estimate int64, finishReason string) {
-	for key, value := range choice.ForEach {
-		switch key.Str {
+// readChoice takes a cursor at an object. estimate is a lower bound of the tokens in its text, reasoning and calls.
+func readChoice(cursor *jsonscan.Cursor) (index, estimate int64, finishReason string) {
+	for cursor.Enter(); cursor.NextItem(); {
+		switch key, _ := cursor.ReadKey(); key {
 		case "index":
-			index = value.Int()
+			index = gjson.Parse(cursor.ReadValue()).Int()
 		case "finish_reason":
-			finishReason = value.Str
+			finishReason = cursor.ReadText()
 		case "text":
-			estimate += estimateTextTokens(value.Str)
+			estimate += estimateTextTokens(cursor.ReadText())
 		case "delta", "message":
-			estimate += estimateMessageTokens(value)
+			estimate += estimateMessageTokens(cursor)
+		default:
+			cursor.SkipValue()
 		}
 	}
 	return index, estimate, finishReason
 }
 
-// estimateMessageTokens returns a lower bound of the tokens of a message or a delta. Media count as 0.
-func estimateMessageTokens(message gjson.Result) (count int64) {
+// readFirstChoice is readChoice for the document's first choice, if it has one.
+func (d *document) readFirstChoice() (estimate int64, finishReason string) {
+	if choice := d.choices.Get("0"); choice.IsObject() {
+		_, estimate, finishReason = readChoice(&jsonscan.Cursor{Text: choice.Raw})
+	}
+	return estimate, finishReason
+}
+
+// estimateMessageTokens returns a lower bound of the tokens of the message or delta at the cursor. Media count as 0.
+func estimateMessageTokens(cursor *jsonscan.Cursor) (count int64) {
+	if cursor.Peek() != '{' {
+		return estimateTextTokens(cursor.ReadText())
+	}
 	var reasoningCount int64
-	for key, value := range message.ForEach {
-		switch {
-		case key.Str == "role":
-		case key.Str == "reasoning" || key.Str == "reasoning_content":
+	for cursor.Enter(); cursor.NextItem(); {
+		switch key, _ := cursor.ReadKey(); {
+		case key == "role":
+			cursor.SkipValue()
+		case key == "reasoning" || key == "reasoning_content":
 			// vLLM may give the same text under both names.
-			reasoningCount = max(reasoningCount, estimateTextTokens(value.Str))
-		case key.Str == "function_call" && value.IsObject():
-			count += max(estimateTextTokens(value.Get("arguments").Str), 1)
-		case value.IsArray():
-			for _, part := range value.ForEach {
-				if function := part.Get("function"); function.IsObject() {
-					count += max(estimateTextTokens(function.Get("arguments").Str), 1)
-				} else {
-					count += estimateTextTokens(part.Get("text").Str)
-				}
-			}
+			reasoningCount = max(reasoningCount, estimateTextTokens(cursor.ReadText()))
+		case key == "function_call" && cursor.Peek() == '{':
+			count += max(estimateTextTokens(gjson.Get(cursor.ReadValue(), "arguments").Str), 1)
+		case cursor.Peek() == '[':
+			count += estimatePartTokens(gjson.Parse(cursor.ReadValue()))
 		default:
-			count += estimateTextTokens(value.Str)
+			count += estimateTextTokens(cursor.ReadText())
 		}
 	}
 	return count + reasoningCount
 }
 
+// estimatePartTokens takes a list of content parts or tool calls.
+func estimatePartTokens(parts gjson.Result) (count int64) {
+	for _, part := range parts.ForEach {
+		if function := part.Get("function"); function.IsObject() {
+			count += max(estimateTextTokens(function.Get("arguments").Str), 1)
+		} else {
+			count += estimateTextTokens(part.Get("text").Str)
+		}
+	}
+	return count
+}
+
 // estimateTextTokens returns a lower bound of the tokens of decoded text: tokenizers do not merge words.
 // A word's length gives no bound, because one token can be a run of over 100 characters.
 func estimateTextTokens(text string) (count int64) {
-	for range strings.FieldsSeq(text) {
-		count++
+	const vectorIntervalBytes = 64 // SkipASCII is tried that often, because it fails at once on most non-English text.
+	followsSpace, nextVectorOffset := true, 0
+	for offset := 0; offset < len(text); {
+		character, width := utf8.DecodeRuneInString(text[offset:])
+		isSpace := unicode.IsSpace(character)
+		if followsSpace && !isSpace {
+			count++
+		}
+		followsSpace = isSpace
+		if offset >= nextVectorOffset && offset+vectorIntervalBytes < len(text) && character == ' ' {
+			byteCount, wordCount := jsonscan.SkipASCII(text[offset:])
+			offset, count = offset+byteCount, count+int64(wordCount)
+			followsSpace, nextVectorOffset = text[offset] == ' ', offset+vectorIntervalBytes
+		}
+		offset += width
 	}
 	return max(count, int64(min(len(text), 1)))
 }

@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,4 +40,16 @@ func TestCachedTokensCountOnceForEachPrompt(t *testing.T) {
 		}
 		require.Equal(t, test.expected, counter.getTokens().Cached, name)
 	}
+}
+
+func FuzzTextEstimateCountsFields(f *testing.F) {
+	line := strings.Repeat("one two  three ", 9)
+	for _, seed := range []string{"", " ", "a", line, line + "\n" + line + "é\u2003\"x\" " + line + "\xff " + line} {
+		for cutBytes := range min(len(seed)+1, 40) {
+			f.Add(seed[cutBytes:])
+		}
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		require.EqualValues(t, max(len(strings.Fields(text)), min(len(text), 1)), estimateTextTokens(text))
+	})
 }
