@@ -22,6 +22,9 @@ func (s *simulation) startFaults() {
 	if s.GatewayOutage != 0 {
 		s.scheduleExternal(s.Duration-time.Millisecond, s.startGatewayOutage)
 	}
+	if s.LeaderFailureAt != 0 {
+		s.scheduleExternal(s.LeaderFailureAt, s.failShardLeader)
+	}
 	if s.ClockStep != 0 {
 		s.scheduleExternal(s.Duration/2, func() {
 			s.logf("fault: all wall clocks step by %v", s.ClockStep)

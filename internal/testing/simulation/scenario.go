@@ -77,6 +77,8 @@ type Scenario struct {
 	HasControlPartition bool
 	// GatewayOutage, unless 0, is the duration of one pause or isolation of all gateways but the first.
 	GatewayOutage time.Duration
+	// LeaderFailureAt, unless 0, is when the first shard's leader is paused; see DrawElectionScenario.
+	LeaderFailureAt time.Duration
 	// ReadFault follows Duration.
 	ReadFault ReadFault
 	// ClockStep, unless 0, is a step of all guards' wall clocks in the middle of Duration.
