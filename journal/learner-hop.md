@@ -12,7 +12,7 @@ asks once for each of its batches.
 
 ## Options
 
-`go run ./experiments/learnerhop` runs both with the product's client and learner: gRPC over mutual TLS on loopback, 2,000 workers, a batch per
+`go -C experiments run ./learnerhop` runs both with the blocking client and the product's learner: gRPC over mutual TLS on loopback, 2,000 workers, a batch per
 millisecond and caller, and one start and one outcome per request in the feed. CPU is per offered request, without the load generator's.
 The 64 callers share one process.
 

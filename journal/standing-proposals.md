@@ -5,7 +5,7 @@ Figures are measured on 4 cores of a shared virtual machine, with under 1% steal
 ## Problem
 
 Each step with attempts waited for the learner, and a request passes two steps. That cost 0.5 ms with idle cores and 2.0 to 2.6 ms on busy ones. A learner that answered
-just within its budget delayed a request by more than that budget. [learner-hop.md](learner-hop.md) has the earlier design; its program `experiments/learnerhop` is in `7300bbd`.
+just within its budget delayed a request by more than that budget. [learner-hop.md](learner-hop.md) has the earlier design; its program and client are in `experiments/learnerhop`.
 
 The roofline is no wait at all. The question was how much of the learner's gain survives.
 
