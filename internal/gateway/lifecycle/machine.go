@@ -124,7 +124,7 @@ type Machine struct {
 	// targetDelay is the queueing delay in admission above which best-effort attempts are shed.
 	targetDelay time.Duration
 	shedHints   map[poolKey]shedHint
-	gates       floorGates
+	gates       contractGates
 	// unheldKeys has the expiry of each key from ShardReply.UnheldKeys.
 	limitHints map[protocol.TenantID]*limitHint
 	unheldKeys map[protocol.RequestKey]time.Duration
@@ -152,7 +152,7 @@ func New(config Config, output Output) *Machine {
 		limitHints:  map[protocol.TenantID]*limitHint{},
 		unheldKeys:  map[protocol.RequestKey]time.Duration{},
 		targetDelay: maxTargetDelay,
-		gates:       floorGates{},
+		gates:       newContractGates(),
 		shedHints:   map[poolKey]shedHint{},
 	}
 	m.uncountedAfterCatalog = config.Unreported.AllShards

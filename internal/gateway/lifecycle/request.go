@@ -123,6 +123,7 @@ type Request struct {
 	quota           *quota     // nil unless the request counts in one
 	gate            *floorGate // nil unless the request may be in-floor and is undecided
 	isHeld          bool       // by gate
+	isRepeated      bool       // see contractGates
 	lookup          lookupState
 	// hasHeadroom says that ScreenHead has counted the request as best-effort work.
 	hasHeadroom bool

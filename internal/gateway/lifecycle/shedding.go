@@ -101,8 +101,10 @@ func (m *Machine) classifyAttempt(request *Request) (isShed bool) {
 	window := attempt.Arrival.Window()
 	if contract := m.catalog.Plans.FindPlan(window).FindContract(attempt.Tenant, attempt.Model); contract != nil {
 		request.Contract, request.contractDeadline = contract, contract.Deadline
-		if contract.Covers(attempt.Size) && !m.isFloorFull(poolKey{attempt.Tenant, attempt.Model}, window) {
-			m.gates.getGate(attempt, contract).addRequest(request, m.getGateClock(request.session))
+		request.isRepeated = m.gates.isRepeated(request)
+		if contract.Covers(attempt.Size) &&
+			(request.isRepeated || !m.isFloorFull(poolKey{attempt.Tenant, attempt.Model}, window)) {
+			m.gates.addRequest(request, contract, m.getGateClock(request.session))
 			return false
 		}
 	}
@@ -186,7 +188,7 @@ func (m *Machine) shedStaleAttempts(s *session) {
 func (m *Machine) getExpiryReason(request *Request) EndReason {
 	s := request.session
 	attempt := &request.Attempt
-	isAboveFloor := request.Contract != nil && request.quota == nil &&
+	isAboveFloor := request.Contract != nil && request.quota == nil && !request.isRepeated &&
 		m.isFloorFull(poolKey{attempt.Tenant, attempt.Model}, attempt.Arrival.Window()) // A gate has held it.
 	isBestEffort := request.quota == &s.attemptQuota && attempt.GeneratedID
 	if (isAboveFloor || isBestEffort) && !attempt.Resent && m.uptime-s.repliedAt < m.config.DecisionTimeout/2 {

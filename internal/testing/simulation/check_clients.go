@@ -337,8 +337,8 @@ func (c *checker) checkFloor(sent *attempt) bool {
 	if sent.Kind != lifecycle.KindExecute || sent.request.oversize {
 		return false
 	}
-	if c.scenario.Overload.Flood == DuplicateFlood && int(sent.request.tenant) == len(c.scenario.Floors) {
-		return false // Only the leader can tell this contract's new requests from its flood.
+	if sent.request.isDuplicateFlood && sent != sent.request.attempts[0] {
+		return false // Duplicates use no floor, and these exceed the shard's capacity.
 	}
 	window := sent.Attempt.Arrival.Window()
 	// Contracts for a window are final once it has begun.

@@ -44,6 +44,9 @@ func (v *Violation) Error() string { return string(v.Promise) + ": " + v.Detail 
 
 // request is one request ID of one tenant.
 type request struct {
+	// isDuplicateFlood marks the request that a DuplicateFlood repeats.
+	isDuplicateFlood bool
+
 	tenant                        protocol.TenantID
 	id                            []byte
 	body                          body

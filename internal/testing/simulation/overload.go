@@ -109,6 +109,7 @@ func (s *simulation) startOverload() {
 				tenant = firstTenant + s.random.IntN(lastTenant-firstTenant+1)
 			}
 			repeated = s.newRequest(protocol.TenantID(tenant))
+			repeated.isDuplicateFlood = overload.Flood == DuplicateFlood
 			repeated.generatedID = overload.Flood == BestEffortFlood || overload.Flood == AboveFloorFlood
 			s.submitAttempt(repeated, lifecycle.KindExecute, 0)
 		}

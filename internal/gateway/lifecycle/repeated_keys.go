@@ -1,0 +1,43 @@
+package lifecycle
+
+import (
+	"maps"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
+)
+
+// contractGates keeps a contract's retries of one key from filling the gate that its new requests need. Once a gate has
+// held a request, later ones with its key use a second gate. They may still be in-floor, since a key can be freed.
+// A full floor moves them to the best-effort queue only once one of them has proven to be new.
+type contractGates struct {
+	first, repeated floorGates
+	// heldKeys has the last window in which a request with each key was held.
+	heldKeys map[protocol.RequestKey]protocol.Window
+}
+
+func newContractGates() contractGates {
+	return contractGates{floorGates{}, floorGates{}, map[protocol.RequestKey]protocol.Window{}}
+}
+
+// isRepeated reports whether a gate has recently held a request with the same key.
+func (c *contractGates) isRepeated(request *Request) bool {
+	return !request.Attempt.GeneratedID && len(c.heldKeys) > 0 && c.heldKeys[request.getKey()] != 0
+}
+
+// addRequest is floorGate.addRequest for the request's gate.
+func (c *contractGates) addRequest(request *Request, contract *catalog.Contract, clock gateClock) {
+	gates, attempt := c.first, &request.Attempt
+	if request.isRepeated {
+		gates = c.repeated
+	}
+	if gates.getGate(attempt, contract).addRequest(request, clock); request.isHeld && !attempt.GeneratedID {
+		c.heldKeys[request.getKey()] = attempt.Arrival.Window()
+	}
+}
+
+func (c *contractGates) expire(now protocol.Window) {
+	c.first.expire(now)
+	c.repeated.expire(now)
+	maps.DeleteFunc(c.heldKeys, func(_ protocol.RequestKey, window protocol.Window) bool { return window < now-1 })
+}
