@@ -60,6 +60,8 @@ The release's floors are 156,000/s in that benchmark, and the present ones 104,0
 - Near the leader's limit, best-effort attempts wait at the gateway for up to 0.4 s, where they used to queue at the leader with everything else.
 - At five times its best rate, a shard keeps 69 to 94% of it, not always 90%.
 - A disk that becomes slow limits best-effort work for 1 s at 15 ms, and for up to 8 s at 80 ms (simulated).
-- A contract whose duplicates exceed the leader's room misses its own floor.
+- A contract that replays more different keys than the leader has room for misses its own floor. Retries of one key did too (21 to 38 admitted of a floor of 90, simulated), until keys that a gate has held got a second gate.
+  At first a full floor sent those retries through key lookups, where they were shed unchecked and cost best-effort goodput; they now stay in their gate until one proves new. With a burst of its own, that gate raised the other contracts' added p99.9 to 175 ms,
+  so it starts at 2. The cost is a map entry for each held keyed request.
 - A leader that becomes slow during an overload hands over after 3 s, not 0.3 s.
 - The gate and the controller have about 750 lines, and replace about 300.

@@ -81,3 +81,9 @@ The cluster and its generator shared 3 cores, with other runs.
 - `BenchmarkStages` with request floors at 192,000 requests/s, in three alternating runs on a busy machine: deciding took 3,457, 3,124 and 2,557 ns before and 3,582, 3,374 and 2,468 after; applying took 1,238, 1,104 and 942, and 1,307, 1,201 and 911.
   The log is unchanged, at 49 bytes a request. An account has about 330 more bytes.
 - For 10 minutes after its move, each request of a contract with a `max_concurrency` takes one more round trip, and needs a replica of the former shard.
+
+## A `max_concurrency` needs slots
+
+`apply` only warned, and only if the sum of `max_concurrency` exceeded all slots. With 24 stated and 11 protected, a tenant within its limits had 4 of 92 streams preempted and 5 time out.
+Making the excess wait would have turned the preemptions into timeouts beside idle slots, so `apply` refuses it instead. A default was itself scaled a second time beside request floors, which that check would have refused: margins are now scaled before they are capped.
+After a loss of workers, or with several sequences a request, the excess is still `borrowed`.

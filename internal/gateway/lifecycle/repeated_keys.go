@@ -27,11 +27,14 @@ func (c *contractGates) isRepeated(request *Request) bool {
 
 // addRequest is floorGate.addRequest for the request's gate.
 func (c *contractGates) addRequest(request *Request, contract *catalog.Contract, clock gateClock) {
-	gates, attempt := c.first, &request.Attempt
-	if request.isRepeated {
-		gates = c.repeated
+	attempt := &request.Attempt
+	var gate *floorGate
+	if !request.isRepeated {
+		gate = c.first.getGate(attempt, contract)
+	} else if gate = c.repeated.getGate(attempt, contract); gate.progress.answerCount == 0 {
+		gate.margin = min(gate.margin, minGateBurst) // The first gate has the contract's burst.
 	}
-	if gates.getGate(attempt, contract).addRequest(request, clock); request.isHeld && !attempt.GeneratedID {
+	if gate.addRequest(request, clock); request.isHeld && !attempt.GeneratedID {
 		c.heldKeys[request.getKey()] = attempt.Arrival.Window()
 	}
 }
