@@ -183,6 +183,8 @@ func (n *Node) reviewLeadership(host *shardHost, current *catalog.Catalog, succe
 		IsOverloaded:    leadership.IsOverloaded.Load(),
 		GetWorkRate:     n.peers.getWorkRate,
 		GetStealPercent: n.peers.getStealPercent,
+
+		IsAwaitingGateways: leadership.IsAwaitingGateways.Load(),
 	}
 	n.speed.useMeter(func(meter *routing.SpeedMeter) { state.Speed = meter.GetSpeed() })
 	leadership.SetProcessShare(state.Speed.BusyShare)

@@ -95,6 +95,8 @@ type LeadershipState struct {
 	RoundTrip time.Duration
 	// IsOverloaded is shard.Leader.IsOverloaded.
 	IsOverloaded bool
+	// IsAwaitingGateways is shard.Leader.IsAwaitingGateways.
+	IsAwaitingGateways bool
 	// GetWorkRate returns a peer's Speed.WorkRate, from its last pong, or 0.
 	GetWorkRate func(peer protocol.MemberID) uint64
 	// GetStealPercent returns a peer's Speed.StealPercent likewise.
@@ -165,7 +167,7 @@ func (p *HandoverPolicy) shouldReturn(state *LeadershipState, preferred protocol
 	isSlower := rate != 0 && returnRatio*float64(rate) < float64(state.Speed.WorkRate)
 	hasMoreSteal := state.getStealAdvantage(preferred) <= -minStealAdvantage/2
 	isWorthStall := p.slowness.decideShare < maxCheapLoad || state.Speed.LostShare > minContendedShare
-	return !isSlower && !hasMoreSteal && isWorthStall && !state.losesControlLink(preferred) &&
+	return !isSlower && !hasMoreSteal && isWorthStall && !state.IsAwaitingGateways && !state.losesControlLink(preferred) &&
 		state.countShards(state.Self) > max(state.countShards(preferred), 1)
 }
 

@@ -249,3 +249,12 @@ func TestLeaderThatSlowsJustAfterItsElectionHandsOver(t *testing.T) {
 	assert.NotZero(t, successor)
 	assert.Equal(t, ReasonSlowLeader, reason)
 }
+
+func TestLeadershipDoesNotReturnWhileACreditAwaitsTheGateways(t *testing.T) {
+	var policy HandoverPolicy
+	state := newLeadershipState(2, []uint64{100, 100, 100})
+	state.IsAwaitingGateways = true
+	assert.Zero(t, runPolicy(&policy, state, 2*stableReplicaDuration, 0))
+	state.IsAwaitingGateways = false
+	assert.EqualValues(t, 1, runPolicy(&policy, state, speedPeriod, 0))
+}

@@ -77,6 +77,12 @@ func (s *settler) hasPassedBarrier(pending barrier) bool {
 		!slices.ContainsFunc(sessions.ordered, isBehind) && !slices.ContainsFunc(s.step.catalog.Gateways, mayReturn)
 }
 
+// IsAwaitingGateways reports whether a credit may be waiting for the gateways of an earlier leader. Every new leader
+// must wait for them again.
+func (l *Leader) IsAwaitingGateways() bool {
+	return len(l.settler.barriers) > 0 && l.step.elapsed <= predecessorOverlap+protocol.BarrierTimeout+time.Second
+}
+
 func (s *settler) removeSettledBarriers() {
 	maps.DeleteFunc(s.barriers, func(ticket protocol.DecisionID, _ barrier) bool {
 		return s.ledger.FindUnsettled(ticket) == nil

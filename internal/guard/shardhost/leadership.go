@@ -34,6 +34,8 @@ type Leadership struct {
 	MedianRoundTrip atomic.Int64
 	// IsOverloaded is a recent result of shard.Leader.IsOverloaded.
 	IsOverloaded atomic.Bool
+	// IsAwaitingGateways is a recent result of shard.Leader.IsAwaitingGateways.
+	IsAwaitingGateways atomic.Bool
 	// Confirmed is signalled when a step has committed, which may end IsPipelineFull.
 	Confirmed chan struct{}
 	// LastStepTime is how long the last Decide took. Its caller sets it.
@@ -113,6 +115,7 @@ func (l *Leadership) Decide(
 	if scheduler != nil && monotonic >= l.nextReport {
 		l.nextReport = monotonic + shard.ReportInterval
 		l.IsOverloaded.Store(l.leader.IsOverloaded())
+		l.IsAwaitingGateways.Store(l.leader.IsAwaitingGateways())
 		l.MedianRoundTrip.Store(int64(l.leader.GetMedianRoundTrip()))
 		plansVersion := l.committedPlansVersion.Load()
 		unknownTenants, unknownModels := l.leader.ListUnknownIDs(current)

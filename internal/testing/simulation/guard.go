@@ -162,6 +162,8 @@ func (g *guard) superviseShards() {
 				GetLeader:       g.GetLeader,
 				HasControlLink:  g.HasControlLink,
 				GetCatalogTime:  func(id protocol.MemberID) protocol.Time { return g.peers[id-1].catalogTime },
+
+				IsAwaitingGateways: host.leadership.IsAwaitingGateways.Load(),
 			},
 		)
 		if successor != 0 {
