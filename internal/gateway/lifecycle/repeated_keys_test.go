@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 // The leader finds each key free, as it does those of requests that an outage has ended.
@@ -24,5 +26,20 @@ func TestWholeFloorOfRetriesIsAdmittedWithoutCredit(t *testing.T) {
 				l.requireFullFloors(1)
 			})
 		}
+	}
+}
+
+func TestHeldRequestThatExpiresAboveTheFloorIsShedOnlyWithoutAKey(t *testing.T) {
+	for isKeyless, expected := range map[bool]EndReason{true: EndShed, false: EndUnavailable} {
+		h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
+		h.setContract(1, 1)
+		first := h.submit(newUnkeyedRequest(assuredTenant))
+		h.Submit(h.time, newUnkeyedRequest(assuredTenant))
+		h.Submit(h.time, newUnkeyedRequest(assuredTenant))
+		request.Attempt.GeneratedID = isKeyless
+		h.Submit(h.time, request)
+		require.True(t, request.isHeld)
+		h.recordShedHint(first, &protocol.Update{FloorFull: true, Window: request.Attempt.Arrival.Window()})
+		require.Equal(t, expected, h.getExpiryReason(request))
 	}
 }

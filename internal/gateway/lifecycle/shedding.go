@@ -188,10 +188,10 @@ func (m *Machine) shedStaleAttempts(s *session) {
 func (m *Machine) getExpiryReason(request *Request) EndReason {
 	s := request.session
 	attempt := &request.Attempt
-	isAboveFloor := request.Contract != nil && request.quota == nil && !request.isRepeated &&
+	isAboveFloor := request.Contract != nil && request.quota == nil &&
 		m.isFloorFull(poolKey{attempt.Tenant, attempt.Model}, attempt.Arrival.Window()) // A gate has held it.
-	isBestEffort := request.quota == &s.attemptQuota && attempt.GeneratedID
-	if (isAboveFloor || isBestEffort) && !attempt.Resent && m.uptime-s.repliedAt < m.config.DecisionTimeout/2 {
+	if (isAboveFloor || request.quota == &s.attemptQuota) && attempt.GeneratedID && !attempt.Resent &&
+		m.uptime-s.repliedAt < m.config.DecisionTimeout/2 {
 		return EndShed
 	}
 	return EndUnavailable
