@@ -64,6 +64,7 @@ func (l *Leader) resetVolatileState() {
 	l.settler = settler{
 		step: &l.step, ledger: l.ledger, log: &l.log, sessions: &l.sessions, evictor: &l.evictor,
 		holders: map[protocol.WorkerID]resultHolder{}, barriers: map[protocol.DecisionID]barrier{},
+		echoes: map[protocol.Incarnation]uint64{},
 	}
 	l.redirector = redirector{ledger: l.ledger, sessions: &l.sessions}
 	l.restorer = restorer{

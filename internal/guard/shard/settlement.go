@@ -48,6 +48,8 @@ type settler struct {
 	sweepIndex     int
 	// barriers has the tickets whose credits are pending. It may have settled ones until the end of a sweep.
 	barriers map[protocol.DecisionID]barrier
+	// echoes has each gateway's last echo while there are barriers. It outlives the gateway's session.
+	echoes map[protocol.Incarnation]uint64
 	// outageEndedAt is the elapsed time at which no client could last fetch a result. sweptAt is the previous step's now.
 	outageEndedAt time.Duration
 	sweptAt       protocol.Time
@@ -68,6 +70,9 @@ func (s *settler) handleSettlements(from *session, request *Request) {
 	}
 	for _, id := range request.Delivering {
 		s.blockBarrier(id)
+	}
+	if len(s.barriers) > 0 && from.synchronized {
+		s.echoes[from.reply.Gateway] = from.echoedBarrier
 	}
 }
 

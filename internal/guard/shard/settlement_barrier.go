@@ -71,6 +71,7 @@ func (s *settler) hasPassedBarrier(pending barrier) bool {
 	isBehind := func(current *session) bool { return current.echoedBarrier < pending.sequence || !current.synchronized }
 	mayReturn := func(gateway protocol.GatewayRegistration) bool {
 		return gateway.IsOpen() && sessions.byGateway[gateway.Incarnation] == nil &&
+			s.echoes[gateway.Incarnation] < pending.sequence &&
 			elapsed-max(sessions.expiredReceivedAt[gateway.Incarnation], predecessorOverlap) <= protocol.BarrierTimeout
 	}
 	return elapsed-pending.startedAt > protocol.DeliveryTimeout ||
@@ -87,4 +88,7 @@ func (s *settler) removeSettledBarriers() {
 	maps.DeleteFunc(s.barriers, func(ticket protocol.DecisionID, _ barrier) bool {
 		return s.ledger.FindUnsettled(ticket) == nil
 	})
+	if len(s.barriers) == 0 {
+		clear(s.echoes)
+	}
 }

@@ -137,3 +137,18 @@ func TestEchoCountsOnlyAfterTheGatewayHasRestatedItsHolds(t *testing.T) {
 	require.True(t, f.reportAbsence(ticket).IsCreditPending)
 	require.True(t, f.reportAbsence(ticket, 1).IsCredited)
 }
+
+// A gateway of another cell lets its idle session expire.
+func TestEchoStillCountsAfterItsSessionHasExpired(t *testing.T) {
+	for _, hasEchoed := range []bool{false, true} {
+		f, ticket := newCompletedFixture(t, false)
+		f.registerGateway(1, 0)
+		f.send(1, protocol.ShardRequest{})
+		f.reportReadFailure(ticket, protocol.ReadAbsent)
+		if hasEchoed {
+			f.echoBarrier(1)
+		}
+		f.runWithGateway(2, 2*protocol.SessionTimeout)
+		require.Equal(t, hasEchoed, f.reportAbsence(ticket).IsCredited)
+	}
+}
