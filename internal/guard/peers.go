@@ -178,10 +178,9 @@ func (s *peerSet) serveLink(to *peer, link *link, conn *transport.Conn) {
 
 // run pings every peer, for the clock, the leaders and dead connections.
 func (s *peerSet) run() {
-	for wait.SleepAligned(s.node.ctx, routing.PingInterval) {
+	for round := 0; wait.SleepAligned(s.node.ctx, routing.PingInterval); round++ {
 		for _, peer := range *s.peers.Load() {
-			peer.raft.SendPing(s.node.time.getMonotonic())
-			peer.relay.SendPing(s.node.time.getMonotonic())
+			routing.PingPeer(&peer.raft, &peer.relay, s.node.time.getMonotonic(), round)
 		}
 	}
 }

@@ -50,7 +50,8 @@ func (l *shardLeadership) prepareSteps(prepared chan<- *shardhost.Step) {
 		if len(next.Batch.Requests) > 0 {
 			next.Timer = shardhost.NewStageTimer(l.host.stageHistograms, next.OldestAt)
 			next.Timer.EndStage("inbox")
-			p.notBefore = time.Now().Add(l.host.node.gatewayLoop.ScaleInterval(stepInterval))
+			interval := shard.ExtendStepInterval(stepInterval, next.Batch.Requests, l.host.node.GetCatalog())
+			p.notBefore = time.Now().Add(l.host.node.gatewayLoop.ScaleInterval(interval))
 		}
 		next.Batch.Now = l.host.node.Now()
 		next.Batch.Prepare(l.host.node.GetCatalog())

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -17,8 +18,18 @@ type CatalogFeed[C Conn] struct {
 	current atomic.Pointer[catalog.Catalog]
 
 	mutex       sync.Mutex // orders changes of current with subscriptions
-	subscribers []C
+	subscribers []subscriber[C]
 	history     CatalogHistory
+}
+
+// subscriber had the catalog of that version when it subscribed. A guard that replays its log is far behind that.
+type subscriber[C Conn] struct {
+	conn    C
+	version uint64
+}
+
+func (f *CatalogFeed[C]) removeSubscriber(conn C) {
+	f.subscribers = slices.DeleteFunc(f.subscribers, func(other subscriber[C]) bool { return other.conn == conn })
 }
 
 // Get returns the current catalog.
@@ -35,16 +46,19 @@ func (f *CatalogFeed[C]) Publish(next *catalog.Catalog, frame protocol.Frame, pa
 	defer f.mutex.Unlock()
 	f.current.Store(next)
 	f.history.AddUpdate(frame, payload)
-	for _, conn := range f.subscribers {
-		conn.Send(frame, transport.Raw(payload))
+	for _, to := range f.subscribers {
+		if next.Version > to.version {
+			to.conn.Send(frame, transport.Raw(payload))
+		}
 	}
 }
 
-// Subscribe sends what follows version, and then every change.
+// Subscribe sends what follows version, and then every later change.
 func (f *CatalogFeed[C]) Subscribe(conn C, version uint64) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.subscribers = append(removeElement(f.subscribers, conn), conn)
+	f.removeSubscriber(conn)
+	f.subscribers = append(f.subscribers, subscriber[C]{conn, version})
 	frame, payloads := f.history.ListUpdates(f.Get(), version)
 	for _, payload := range payloads {
 		conn.Send(frame, transport.Raw(payload))
@@ -55,7 +69,7 @@ func (f *CatalogFeed[C]) Subscribe(conn C, version uint64) {
 func (f *CatalogFeed[C]) Unsubscribe(conn C) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.subscribers = removeElement(f.subscribers, conn)
+	f.removeSubscriber(conn)
 }
 
 // DiscardHistory makes every subscriber that lags need a snapshot.

@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 func TestFlushIntervalBoundsPacketsAndBatches(t *testing.T) {
@@ -28,4 +31,16 @@ func TestFlushIntervalBoundsPacketsAndBatches(t *testing.T) {
 			assert.Equal(t, test.expectedFlushInterval, table.getFanIn().FlushInterval)
 		})
 	}
+}
+
+func TestOnlySmallStepsOfManyGatewaysAreDelayed(t *testing.T) {
+	getInterval := func(gatewayCount, attemptCount int) time.Duration {
+		request := new(Request)
+		request.Attempts = make([]protocol.Attempt, attemptCount)
+		current := &catalog.Catalog{Shards: make([]catalog.Shard, 2), Gateways: make(catalog.Gateways, gatewayCount)}
+		return ExtendStepInterval(time.Millisecond, []*Request{request}, current)
+	}
+	assert.Equal(t, time.Millisecond, getInterval(63, 1))
+	assert.Equal(t, 3*time.Millisecond, getInterval(64, 31))
+	assert.Equal(t, time.Millisecond, getInterval(64, 500))
 }

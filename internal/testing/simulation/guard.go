@@ -90,8 +90,8 @@ func (g *guard) connectPeer(to *peer, link *routing.PeerLink[*socket], other *ma
 
 func (g *guard) pingPeers() {
 	for index := range g.peers {
-		g.peers[index].raft.SendPing(g.readMonotonic())
-		g.peers[index].relay.SendPing(g.readMonotonic())
+		now := g.readMonotonic()
+		routing.PingPeer(&g.peers[index].raft, &g.peers[index].relay, now, int(now/routing.PingInterval))
 	}
 }
 
