@@ -67,3 +67,10 @@ The check of an embeddings response, which 0.3.1 lacks, passed over it three tim
 **The target of two nginx hops is missed by a factor of 3, and cannot be met.** Those hops are four copies through the kernel and nothing else. We make the same four, and AES-GCM between the hops adds 0.6 ms for each MB.
 With the 0.55 ms that any request costs at this low rate, the prompt's roofline is 2.7 ms, or 1.75 times nginx. The response's is 27 ms, with 5.5 ms of validation.
 Above it are 0.5 ms of copies in user space for the prompt, with wake-ups and scans that miss the cache, and 7 ms of page faults for the response, which the result cache retains.
+
+## Fewer threads and copies
+
+The gateway encrypted each block on a new goroutine, and its output buffer grew by doubling. It now encrypts up to 1 MiB a round on the event loop, into one buffer. The worker hands the assembled body to the rewrite instead of copying it.
+Alternated on a shared machine, for a prompt of 1 MB: 4,870, 5,310, 4,960 and 5,200 µs before; 4,620 and 4,730 without the single buffer; 4,490 and 4,640 with it. Two nginx hops took 1,400.
+
+Of what remains, the kernel is 41% and AES-GCM 13%. Sending blocks by reference would save 2%, and was not built: a cancelled request's pooled body could be reused before its flush.
