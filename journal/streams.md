@@ -76,3 +76,16 @@ Without `multi_accept`, nginx's first token took over 1 s at 1,250 streams.
 - On a node above 60% utilization, tokens arrive in groups, and are up to 88 ms older. If the worker is that busy too, it adds up to 80 ms, which also delays the end of a long stream and frees its slot later.
 - A server that reports no prompt count in its events has its prompts' words counted for every stream, on a goroutine.
 - 622 lines added and 195 deleted, without tests.
+
+## A model server's events in one pass
+
+A worker with `--backend` took 10 to 13 µs a token, so one core could not carry 2,000 streams. It now reads an event's choices with one cursor, instead of scanning them at each level, and counts a long prompt's words with vector instructions.
+Twelve worker processes shared one core and 1,300 streams, four for each variant, in one run for each comparison:
+
+| Variant | CPU time |
+|---|---|
+| One pass | -3% |
+| Also `SO_RCVLOWAT` on a postponed socket, so that its tokens cause no events ([patch](../experiments/muted-sockets.patch)). **Not kept** | +19%, +36% |
+| One pass, and postponed sockets due on a grid of 20 ms. Not kept | -2% more |
+
+**Wrong guess: the events were the cost.** Their 7% of the profile fell to 2%, and alternated runs seemed to confirm a gain, because the saturated mock got cheaper. Side by side, the workers paid more; the reads' ACKs are the suspect.

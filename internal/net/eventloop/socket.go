@@ -50,10 +50,8 @@ type Socket struct {
 	inputNotBefore atomic.Int64
 	isQueued       bool // in Loop.waiting
 	isPostponed    bool // in Loop.postponed
-	// hadPostponedInput is about the last postponement. isMuted is set by updateMuting.
-	hadPostponedInput, isMuted bool
-	weight                     int // see SetWeight
-	roundBudget                int // the readBudget at the start of the next handler call
+	weight         int  // see SetWeight
+	roundBudget    int  // the readBudget at the start of the next handler call
 
 	handlerMutex sync.Mutex // held during a handler call; protects the fields below
 	handler      func() bool
@@ -195,7 +193,6 @@ func (s *Socket) handleInput() {
 		} else if s.readBudget <= 0 {
 			s.Reschedule()
 		}
-		s.updateMuting()
 	}
 }
 

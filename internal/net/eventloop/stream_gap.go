@@ -64,23 +64,12 @@ func (s *Socket) PostponeInput() {
 	}
 }
 
-// updateMuting follows a handler call. A socket whose input keeps arriving while it is postponed gets no events for
-// that, each of which would cost the writer a wake-up and the loop a poll.
-func (s *Socket) updateMuting() {
-	if mustMute := s.isPostponed && s.hadPostponedInput; mustMute != s.isMuted {
-		s.isMuted = s.muteInput(mustMute) && mustMute
-	}
-}
-
 // queuePostponedLocked queues the postponed sockets that are due and have input.
 func (l *Loop) queuePostponedLocked(notBefore time.Duration) {
 	for ; len(l.postponed) > 0 && l.postponed[0].dueAt <= l.roundStart; l.postponed = l.postponed[1:] {
 		socket := l.postponed[0].socket
 		l.postponed[0].socket, socket.isPostponed = nil, false
-		if socket.isMuted { // Its input has caused no event.
-			socket.mayHaveInput.Store(true)
-		}
-		if socket.hadPostponedInput = socket.mayHaveInput.Load(); socket.hadPostponedInput {
+		if socket.mayHaveInput.Load() {
 			l.waiting.add(socket, notBefore)
 		}
 	}
