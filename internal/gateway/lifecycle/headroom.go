@@ -28,7 +28,7 @@ const (
 	// A stall leaves a queue that drains by itself. A queue is standing once the pressure has exceeded 1 for
 	// standingTime, and until it has not for standingGap. Before that, the limit is at least usualWorkMultiple times the
 	// mean work of usualWorkTime, which stops a flood but not the usual load.
-	standingTime, standingGap        = 150 * time.Millisecond, 300 * time.Millisecond
+	standingTime, standingGap        = 100 * time.Millisecond, 2 * time.Second
 	usualWorkMultiple, usualWorkTime = 2, time.Second
 	// From minSharedPressure on, a gateway checks in each contentionCheckInterval whether it competes for cores.
 	minSharedPressure       = 0.5
@@ -84,7 +84,8 @@ type headroomController struct {
 	workByTenant map[protocol.TenantID]decayingSum
 	nextExpiry   time.Duration
 	// hostPressure has the gateways that compete with this one for cores.
-	hostPressure protocol.RecentPressure
+	hostPressure      protocol.RecentPressure
+	hostStandingUntil time.Duration
 	// isContended is the result of Config.MeasureContention, which is called again from nextContentionCheck.
 	isContended         bool
 	nextContentionCheck time.Duration
@@ -115,6 +116,9 @@ func (m *Machine) updateWorkLimit() {
 	pressure := max(urgentPressure, c.allWaits.getPressure(m.now))
 	c.detectStandingQueue(m.now, elapsed, pressure)
 	hostPressure := float64(c.hostPressure.Get(m.now)) / protocol.PressureScale
+	if hostPressure > 1 {
+		c.hostStandingUntil = m.now + standingGap
+	}
 	urgentPressure, pressure = max(urgentPressure, hostPressure), max(pressure, hostPressure)
 	work := c.work.decayTo(m.now, workDecayTime)
 	usualWork := c.usualWork.decayTo(m.now, usualWorkTime) / float64(usualWorkTime/workDecayTime)
@@ -129,7 +133,7 @@ func (m *Machine) updateWorkLimit() {
 		c.limit = min(cmp.Or(c.limit, effectiveLimit), effectiveLimit)
 	}
 	c.limit = max(c.limit*math.Exp(max(1-pressure, -1)*float64(elapsed)/float64(workDecayTime)), minLimit)
-	if m.now >= c.standingUntil && hostPressure == 0 {
+	if m.now >= max(c.standingUntil, c.hostStandingUntil) {
 		c.limit = max(c.limit, usualWorkMultiple*usualWork)
 	}
 	if pressure <= 1 && c.limit > releaseFactor*max(work, minLimit) {
