@@ -83,7 +83,7 @@ type headroomController struct {
 	limit        float64
 	workByTenant map[protocol.TenantID]decayingSum
 	nextExpiry   time.Duration
-	// hostPressure has the gateways that compete with this one for cores.
+	// hostPressure has the gateways that compete with this one for cores. They report only standing queues.
 	hostPressure      protocol.RecentPressure
 	hostStandingUntil time.Duration
 	// isContended is the result of Config.MeasureContention, which is called again from nextContentionCheck.

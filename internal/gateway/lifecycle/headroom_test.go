@@ -109,6 +109,21 @@ func TestStallOfALightlyLoadedGatewayShedsNothing(t *testing.T) {
 	require.Empty(t, c.run(time.Second, 50, 50).shedRPS)
 }
 
+func TestStallsOfAHalfLoadedGatewayShedNothing(t *testing.T) {
+	c := newCoreModel(t)
+	c.config.MeasureContention = func() bool { return true }
+	c.run(2*time.Second, 4000, 4000, 200)
+	for range 10 {
+		c.share = 0
+		c.run(40*time.Millisecond, 4000, 4000, 200)
+		c.share = 1
+		require.Empty(t, c.run(300*time.Millisecond, 4000, 4000, 200).shedRPS)
+	}
+	for _, batch := range c.batches {
+		require.Zero(t, batch.Pressure, "its neighbors would shed")
+	}
+}
+
 func TestHeadIsShedOnlyIfItCannotBeInFloor(t *testing.T) {
 	h := newHarness(t, 1, RouteAuto)
 	h.runFor(h.clock.Now(h.time).Window().Start().Add(1100 * time.Millisecond).Sub(h.clock.Now(h.time)))
