@@ -13,6 +13,9 @@ import (
 // gateway would shed it, it first sends a Query under the request's Handle. That costs the leader a lookup, but no log
 // record, learner call or scheduling. The request is shed if its ID is free, and otherwise follows as an Attempt.
 
+// minLookupQuota lookups may wait at any credit: the least one answers them in 16 round trips.
+const minLookupQuota = 16 * (minLookupLimit + lookupsPerCredit)
+
 type lookupState uint8
 
 const (
@@ -97,7 +100,8 @@ func (m *Machine) getLookupQuotaLimit(s *session, request *Request) int {
 	roundTrip := min(s.roundTrip, s.lastRoundTrip) // The smoothed one stays high after a pause.
 	roundTripCount := timeout / 2 / max(roundTrip+s.flushInterval, time.Microsecond)
 	limit := s.credit.getLookupLimit(len(s.pending.bestEffort)) * max(int(roundTripCount), 1)
-	return min(max(limit, 2*s.credit.granted), maxQuota) // The credit can double, if the round trip is no queue.
+	// The credit can double, if the round trip is no queue.
+	return min(max(limit, 2*s.credit.granted, minLookupQuota), maxQuota)
 }
 
 func (r *Request) newKeyQuery() protocol.Query {
