@@ -147,8 +147,8 @@ func (o *options) validate() error {
 		)
 	case o.workersPerConnection < 1:
 		return fmt.Errorf("--workers-per-connection must be positive, got %d", o.workersPerConnection)
-	case o.tenantCount < 10 || o.tenantCount > 1<<16:
-		return fmt.Errorf("--tenants must be from 10 to 65536, got %d", o.tenantCount)
+	case o.tenantCount < 1 || o.tenantCount > 1<<16:
+		return fmt.Errorf("--tenants must be from 1 to 65536, got %d", o.tenantCount)
 	case o.part < 0 || o.part >= o.partCount || o.gatewayCount < o.partCount || o.workerCount < o.partCount:
 		return errors.New("--part must be below --parts, which must not exceed --gateways or --workers")
 	case o.partCount > 1 && (o.startAt == 0 || o.outputPath == "" || o.clusterPath == ""):

@@ -44,7 +44,7 @@ func newWorkload(o *options) *workload {
 		for cumulativeShare += share; len(w.tenantTable) < int(min(cumulativeShare, 1)*float64(128*o.tenantCount)); {
 			w.tenantTable = append(w.tenantTable, uint16(index))
 		}
-		if index < o.tenantCount/10 {
+		if index < max(o.tenantCount/10, 1) {
 			w.floors = append(w.floors, uint32(max(floorShare*share*cmp.Or(o.floorRate, min(o.rate, maxDefaultFloorRate)), 1)))
 			tenant.Contracts = []config.Contract{
 				{Model: modelName, FloorRPS: w.floors[index], DeadlineMS: uint32(max(8*o.serviceTime.Milliseconds(), 300))},
