@@ -25,7 +25,7 @@ On shared cores, Corvane's contracts alone missed no floor, and with its best-ef
 ## The controller
 
 Its input is the mean time between a request's packet and the handling of its head, over 50 ms, and its target a 32nd of the shortest deadline. Its output limits the best-effort work of the last 100 ms.
-A tenant may have four times what remains free, so light ones keep theirs.
+A tenant may have four times what remains free, so light ones keep theirs. [standing-queues.md](standing-queues.md) has the later rule for stalls.
 
 | Option | Result |
 |---|---|

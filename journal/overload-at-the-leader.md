@@ -14,9 +14,9 @@ Three guards on one busy core missed 10 to 17 floors when four contracts of 100/
 |---|---|---|
 | The gateway's processor | The sockets | `lifecycle/headroom.go`, from the wait in them |
 | The leader's time for requests that may be in-floor | A gate for each contract and window | `floor_gate.go`, from the answers |
-| Its time for other attempts | `pending.bestEffort`, at most 0.4 s | `shard/credit.go`, from the median round trip |
+| Its time for other attempts | `pending.bestEffort`, at most 0.4 s | `shard/credit.go`, from the median queueing delay |
 | Its time for lookups | `pending.lookups` and `queries` | The same credit, four lookups for an attempt |
-| One gateway's link or relay | The same lists | That session's instance of the controller, at twice the target. Packet loss scales the grant |
+| One gateway's link or relay | The same lists | That session's delay above the median, at twice the target. Packet loss scales the grant |
 | The leader's sockets, inbox, steps, log and followers | None that stands: all are in the round trip. `InboxLimits.MaxItems` is a last bound | The same credit |
 | Outcomes, releases, settlements and counts | First in each batch, and without credit | None: admissions bound them |
 
@@ -31,7 +31,9 @@ Three guards on one busy core missed 10 to 17 floors when four contracts of 100/
 | Oldest first | A flooding contract's conforming requests waited up to 250 to 450 ms; newest first, 110 to 200 (simulated, with other changes). It applies only once more are held than the floor can take |
 | Widen with each conforming admission, always | **Wrong.** Newest first makes most admissions conforming. At 450,000/s the leader's inbox took 40 ms |
 
-## The credit
+## The first credit
+
+It was replaced: see [standing-queues.md](standing-queues.md), which also has the later changes of the gate. The results and costs below are those of the first design.
 
 | Option | Result |
 |---|---|

@@ -1,0 +1,69 @@
+# Shedding on standing queues, not on ordinary delay
+
+Figures are measured unless they say "simulated". The host's steal and the speed of the shared cores varied by more than most effects, so the simulation chose between designs.
+
+## The problem
+
+At Corvane's ordinary peak, the controllers shed 2 to 20% of a load that 0.3.1 serves, with no lower latency (`peak-runs.md`). Both controllers' inputs were logged on 20 and 32 cores.
+
+| Input | Finding |
+|---|---|
+| The leader's round trip, target 18.75 ms | With the contracts alone and P7 kept, its median was 10 to 12 ms and its p90 16 to 22. Each sample above the target cut the credit, which then took 300 ms to double. So the tail set the credit, not the mean |
+| The path delay's estimate | 0 in every loaded run, since it rose only at the least credit. Beside a 15 ms disk, an idle leader shed over 80% in the first second, and some for 3 s more (simulated) |
+| A host's pressure, target 9.4 ms | It was the highest of 64 gateways' waits. With the contracts alone and P7 kept, the median gateway had 2.7 ms, and the highest was above the target half of the time |
+| The deciding stage | 75% busy with the contracts alone: 6.5 to 8 µs of wall time a request. So the peak is near one shard's limit on these cores, and 10% of steal exceeds it |
+
+## The leader's credit
+
+Every 5 ms: limit = mean use + rate × target × (1 − mean delay / target), with means over 100 ms. The second term is what the leader can decide in the rest of the target, so there is no slow start and no growth limit.
+The delay excludes the shortest ping. The target is 1.75 times as high while the credit suffices, and rises in inverse proportion below 50% utilization, which replaces the path delay's estimate.
+
+| Option | Result |
+|---|---|
+| Bound the outstanding work: utilization × round trip | Good in the simulation. **Wrong guess** that a saturated leader is 100% busy: three guards on two cores saturated at 55 to 70%, and the round trip stood at 27 ms. Now 50% counts as saturated |
+| That, divided by the utilization again | A flood's onset added 15 ms to the p99 (simulated) |
+| That with its square, up to twice the usual use | On those two cores, an added p99 of 295 and 377 ms against 152 and 180 before. Removed |
+| Subtract the session's shortest round trip | A leader that starts under a backlog keeps that as its path. The ping does not pass the leader's queue |
+| A higher target only while the credit suffices | Kept. A flood removes the allowance within 0.2 s |
+
+Added p99.9 of the other contracts under a flood above two floors, on one processor, with 1, 4 and 12 gateways (simulated). Each row includes those above it.
+
+| Change | ms |
+|---|---|
+| Before | 115, 152, 175 |
+| The new credit, as the bound on outstanding work | 104, 154, 165 |
+| The allowance; a gate's burst is the gateway's share, not three times that | 143, 121, 129 |
+| A bursting contract's attempts use credit, though they need none | 111, 112, 105 |
+| A contract that flooded starts a window with a third of its burst | 97, 112, 105 |
+| The idle credit shrinks as the leader gets busy | 93, 86, 96 |
+
+All 30 overload simulations now have a p99.9 under 100 ms, where 15 ms, 40 ms and a 10 ms network shed nothing at any time, and an 80 ms disk only in a new leader's first second.
+
+## The gateway's headroom
+
+Until its pressure has exceeded 1 for 0.1 s, a gateway keeps twice its usual work, and tells its neighbors nothing. A flood is still capped at once.
+
+| Option | On time on 5 cores with 52% taken, % |
+|---|---|
+| The contracts alone | 100 |
+| Before | 99.7, 99.1 |
+| Standing after 0.15 s, and for 0.3 s more | 93.4, 87.7. **The limit jumped back between episodes** |
+| That, but standing at once | 99.5, 98.3 |
+| Standing after 0.1 s, and for 2 s more | Kept: an overload then has the former controller. Its runs were void, as were those of a stricter target in that state |
+
+## Key lookups
+
+Their limit followed the present credit, which is 8 at a new leader, so a burst after a fault shed retries at an idle leader. It now applies only once lookups have waited for 0.2 s, and is at least 128.
+
+The few `guard_unavailable` answers of `decisions --rate 1500000` were retries whose lookups had found a ticket. They then waited for an attempt's credit, behind the held requests of flooding contracts, until their timeout. They now use the lookups' credit.
+More occur whenever a round trip exceeds 0.2 s, or the generator stalls: a keyed attempt that times out may be a retry, and is not answered as shed.
+
+A starved shard's 429 answers were suspected to be in-floor. Its Poisson arrivals exceed the floor in half of the windows. In 24 runs, all 42 such answers were within their windows' excess, which the checker now counts.
+
+## Cost
+
+- A busy leader with a slow disk sheds, though that shortens little: from 50% utilization, the commit counts as a queue.
+- A link that is narrow for all gateways has no controller of its own. The credit bounds its queue to what the leader decides in about half a target.
+- Under a flood, best-effort work gets 0 to 5 points less of the room (simulated).
+- A conforming burst beyond a gateway's usual share needs spare credit, or more round trips.
+- When cores are withheld suddenly, shedding starts up to 0.1 s later.
