@@ -9,7 +9,7 @@ At Corvane's ordinary peak, the controllers shed 2 to 20% of a load that 0.3.1 s
 | Input | Finding |
 |---|---|
 | The leader's round trip, target 18.75 ms | With the contracts alone and P7 kept, its median was 10 to 12 ms and its p90 16 to 22. Each sample above the target cut the credit, which then took 300 ms to double. So the tail set the credit, not the mean |
-| The path delay's estimate | 0 in every loaded run, since it rose only at the least credit. Beside a 15 ms disk, an idle leader shed over 80% in the first second, and some for 3 s more (simulated) |
+| The path delay's estimate | Under 2 ms with best-effort load, since it rose only at the least credit. Beside a 15 ms disk, an idle leader shed over 80% in the first second, and some for 3 s more (simulated) |
 | A host's pressure, target 9.4 ms | It was the highest of 64 gateways' waits. With the contracts alone and P7 kept, the median gateway had 2.7 ms, and the highest was above the target half of the time |
 | The deciding stage | 75% busy with the contracts alone: 6.5 to 8 µs of wall time a request. So the peak is near one shard's limit on these cores, and 10% of steal exceeds it |
 
@@ -55,7 +55,7 @@ Until its pressure has exceeded 1 for 0.1 s, a gateway keeps twice its usual wor
 
 Their limit followed the present credit, which is 8 at a new leader, so a burst after a fault shed retries at an idle leader. It now applies only once lookups have waited for 0.2 s, and is at least 128.
 
-The few `guard_unavailable` answers of `decisions --rate 1500000` were retries whose lookups had found a ticket. They then waited for an attempt's credit, behind the held requests of flooding contracts, until their timeout. They now use the lookups' credit.
+Of the first `guard_unavailable` answers of one `decisions --rate 1500000`, 8 of 12 were retries whose lookups had found a ticket. They then waited for an attempt's credit, behind the held requests of flooding contracts, until their timeout. They now use the lookups' credit.
 More occur whenever a round trip exceeds 0.2 s, or the generator stalls: a keyed attempt that times out may be a retry, and is not answered as shed.
 
 A starved shard's 429 answers were suspected to be in-floor. Its Poisson arrivals exceed the floor in half of the windows. In 24 runs, all 42 such answers were within their windows' excess, which the checker now counts.
