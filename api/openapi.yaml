@@ -192,7 +192,10 @@ paths:
   /v1/usage:
     get:
       operationId: getUsage
-      summary: Get the caller's billed totals
+      summary: Get the caller's billed totals, of all time or of a range
+      parameters:
+        - {name: from, in: query, description: 'The inclusive start: RFC 3339, a UTC date or month, or Unix seconds', schema: {type: string}}
+        - {name: to, in: query, description: The exclusive end, schema: {type: string}}
       responses:
         '200':
           description: OK
@@ -411,6 +414,10 @@ components:
           required: [name, rows]
           properties:
             name: {type: string}
+            from: {type: string, format: date-time}
+            to: {type: string, format: date-time}
+            final: {type: boolean, description: Only with a range. True once its counts cannot change.}
+            open_tickets: {type: integer, format: int64, description: Only with a range}
             rows:
               type: array
               items:

@@ -69,8 +69,15 @@ func TestMaintenanceUnderLoad(t *testing.T) {
 	c.replaceGuard(c.waitForStatus(isHealthy).Shards[0].Leader)
 	load.waitForCompletions(t, 50)
 	require.Empty(t, load.stop())
-	c.requireFailure("pruned", "usage")
+	c.requireFailure("pruned", "report")
 	c.requireBilledCount(load.completedCount.Load(), "--archive", archive)
+	for _, guard := range c.file.ListNodes(pki.RoleGuard) { // The new guard lacks the rollup of the pruned segments.
+		for _, arguments := range [][]string{{"archive", "--to"}, {"prune", "--archive"}} {
+			_, err := runCommand(t, "audit", arguments[0], arguments[1], archive, "--data-dir", guard.DataDirectory)
+			require.NoError(t, err)
+		}
+	}
+	c.requireBilledCount(load.completedCount.Load())
 	c.requireSuccess("audit", "replay", "--archive", archive)
 	c.requireSuccess("audit", "verify")
 }
@@ -110,6 +117,10 @@ func (c *testCluster) stopNode(node clusterfile.Node) {
 	require.Eventually(c, func() bool { return !isRunning(node.PID) }, waitTimeout, pollInterval, node.Name)
 }
 
+func (c *testCluster) getFourthDataDirectory() string {
+	return filepath.Join(c.directory, "guard-4", "data")
+}
+
 // startFourthGuard returns the argument of member add, and the guard's admin URL.
 func (c *testCluster) startFourthGuard(peer string) (member, adminURL string) {
 	addresses := testsupport.FindFreeAddresses(c.T, 2)
@@ -120,7 +131,7 @@ func (c *testCluster) startFourthGuard(peer string) (member, adminURL string) {
 		"--credentials",
 		filepath.Join(c.directory, "guard-4", "credentials"),
 		"--data-dir",
-		c.TempDir(),
+		c.getFourthDataDirectory(),
 		"--listen",
 		addresses[0],
 		"--admin-listen",
@@ -137,7 +148,7 @@ func (c *testCluster) replaceGuard(name string) {
 	c.requireSuccess("member", "remove", name)
 	c.stopNode(*c.file.FindNode(name))
 	c.waitForStatus(isHealthy)
-	c.file.FindNode(name).AdminURL = adminURL
+	c.file.FindNode(name).AdminURL, c.file.FindNode(name).DataDirectory = adminURL, c.getFourthDataDirectory()
 	require.NoError(c, c.file.Write(filepath.Join(c.directory, clusterfile.FileName)))
 }
 

@@ -64,9 +64,17 @@ func TestRecordCommandsReadDataDirectoryAndArchive(t *testing.T) {
 	require.Equal(t, "archived 2 segments\n", getOutput("audit archive --to ARCHIVE"))
 	require.Equal(t, "deleted 2 segments\n", getOutput("audit prune --archive ARCHIVE"))
 	require.Equal(t, usage, getOutput("usage --json --archive ARCHIVE"))
+	require.Equal(t, usage, getOutput("usage --json"))
+	require.Equal(t, int64(1), gjson.Get(getOutput("usage --json --by key"), "tenants.0.rows.0.key_id").Int())
+	require.Contains(
+		t,
+		getOutput("report --sla --csv --archive ARCHIVE --to 1800000002"),
+		"\ntenant-1,sim,2027-01,1.000000,",
+	)
 	require.Contains(t, getOutput("audit verify --archive ARCHIVE"), "shard-0")
 
-	for line, expected := range map[string]string{"usage": "--archive", "usage --from 2027": "expected a UTC time", "report --json --csv": "csv"} {
+	for line, expected := range map[string]string{"usage --to 1800000001": "--archive", "usage --by day": "--by is",
+		"usage --from 2027": "expected a UTC time", "report --json --csv": "csv"} {
 		_, err := execute(line)
 		require.ErrorContains(t, err, expected)
 	}

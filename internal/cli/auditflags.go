@@ -1,10 +1,8 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"io"
-	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -88,21 +86,9 @@ func (v timeValue) String() string {
 	return v.Format(time.RFC3339Nano)
 }
 
-func (v timeValue) Set(text string) error {
-	for _, layout := range []string{
-		time.RFC3339Nano, "2006-01-02T15:04:05", "2006-01-02T15:04", time.DateTime, time.DateOnly, "2006-01",
-	} {
-		if parsed, err := time.Parse(layout, text); err == nil {
-			*v.Time = parsed.UTC()
-			return nil
-		}
-	}
-	// A number of under 9 digits is more likely a year or a date than an instant of 1970.
-	if seconds, err := strconv.ParseUint(text, 10, 34); err == nil && (seconds == 0 || seconds >= 1e8) {
-		*v.Time = time.Unix(int64(seconds), 0).UTC()
-		return nil
-	}
-	return errors.New("expected a UTC time such as 2027-01-31T12:00:00Z, 2027-01-31 or 2027-01, or Unix seconds")
+func (v timeValue) Set(text string) (err error) {
+	*v.Time, err = audit.ParseBound(text)
+	return err
 }
 
 func addQueryFlags(command *cobra.Command) *audit.Query {

@@ -24,16 +24,26 @@ A row is incomplete when a gateway's counts are missing: more may have been offe
 	format := addTableFlags(command)
 	command.Flags().
 		DurationVar(&query.Interval, "interval", time.Second, "sum the windows of each interval of this length into one row")
+	isSLA := command.Flags().Bool("sla", false, "print each contract's attainment by UTC month")
+	command.MarkFlagsMutuallyExclusive("sla", "interval")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		log, err := history.openLog()
 		if err != nil {
 			return err
 		}
+		if *isSLA {
+			query.Interval = 24 * time.Hour
+		}
 		report, err := log.ComputeReport(command.Context(), *query)
 		if err != nil {
 			return err
 		}
-		err = format.printResult(command.OutOrStdout(), report, report.GetTable(), report.GetTotalsTable())
+		if *isSLA {
+			months := report.SumMonths()
+			err = format.printResult(command.OutOrStdout(), months, months.GetTable())
+		} else {
+			err = format.printResult(command.OutOrStdout(), report, report.GetTable(), report.GetTotalsTable())
+		}
 		if err != nil || format.json { // Only JSON has the field "final".
 			return err
 		}

@@ -22,7 +22,11 @@ The result is final when none of those tickets is open, and no restore has lost 
 	history := addHistoryFlags(command)
 	query := addQueryFlags(command)
 	format := addTableFlags(command)
+	grouping := command.Flags().String("by", "", "\"key\" also divides the rows by API key; credits have key_id 0")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if query.ByKey = *grouping == "key"; *grouping != "" && !query.ByKey {
+			return fmt.Errorf("--by is %q, expected \"key\"", *grouping)
+		}
 		log, err := history.openLog()
 		if err != nil {
 			return err

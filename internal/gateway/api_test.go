@@ -180,6 +180,9 @@ func testResources(t *testing.T, c *cluster) {
 		c.send(t, 200, call{tenant: "strict", id: "billed-once", body: formatChat(4, false)})
 	}
 	usage := get(200, "strict", "/v1/usage")
+	require.Equal(t, usage.getField("rows"), get(200, "strict", "/v1/usage?from=2020-01").getField("rows"))
+	require.Equal(t, `[0,true,[]]`,
+		get(200, "strict", "/v1/usage?from=2020-01&to=2020-02").getField("[billed_requests,final,rows]"))
 	require.Equal(
 		t,
 		[]string{"1", "best_effort"},
@@ -214,7 +217,9 @@ func testBadInput(t *testing.T, c *cluster) {
 		{400, "invalid_request", call{tenant: "strict", body: valid}},
 		{400, "invalid_request", call{async: true, body: formatChat(1, true)}},
 		{400, "invalid_request", newLookup("a", "?wait=soon")},
-		{400, "invalid_request", call{method: http.MethodGet, path: "/v1/usage?from=2020-01&to=2020-02"}},
+		{400, "invalid_request", call{method: http.MethodGet, path: "/v1/usage?start=2020-01"}},
+		{400, "invalid_request", call{method: http.MethodGet, path: "/v1/usage?from="}},
+		{400, "invalid_request", call{method: http.MethodGet, path: "/v1/usage?from=2020-02&to=2020-01"}},
 		{400, "request_id_expired", call{id: "01600000-0000-7000-8000-000000000000", body: valid}},
 		{404, "model_not_found", call{body: `{"model":"<none>","messages":[]}`}},
 		{404, "request_not_found", newLookup("unknown", "")},

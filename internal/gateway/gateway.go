@@ -167,16 +167,17 @@ func (c *Config) validate() error {
 // gateway is one running gateway.
 type gateway struct {
 	// acceptor runs server.Serve on listener.
-	acceptor sync.WaitGroup
-	listener net.Listener
-	config   Config
-	memory   protocol.InFloorMemory
-	start    time.Time
-	endpoint transport.Endpoint
-	server   httpserver.Server
-	metrics  *metrics
-	stores   sharedStores
-	loop     *eventloop.Loop
+	acceptor    sync.WaitGroup
+	listener    net.Listener
+	config      Config
+	memory      protocol.InFloorMemory
+	start       time.Time
+	endpoint    transport.Endpoint
+	server      httpserver.Server
+	metrics     *metrics
+	stores      sharedStores
+	usageRanges usageRanges
+	loop        *eventloop.Loop
 	// flushing is the output that the current round writes.
 	flushing flushList
 	// nextKeepaliveCheck, under the mutex, is when sendKeepalives next looks for idle streams.

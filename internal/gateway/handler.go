@@ -17,6 +17,7 @@ import (
 	"github.com/floorguard/floorguard/internal/gateway/lifecycle"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/net/urlquery"
+	"github.com/floorguard/floorguard/internal/storage/audit"
 )
 
 const (
@@ -42,6 +43,8 @@ type exchange struct {
 	idBuffer [40]byte
 	// retryCount is that of retryCountHeader, up to maxRetryDoublings.
 	retryCount uint8
+	// usageBounds is nil unless the request is GET /v1/usage with a range.
+	usageBounds *audit.Query
 }
 
 // RefuseRequest implements httpserver.Handler.
@@ -361,10 +364,17 @@ func (x *exchange) submitInference() *apiError {
 	return nil
 }
 
-// serveUsage refuses every parameter, because the totals of all time would pass for those that it selects.
+// serveUsage refuses an unknown parameter, because the totals would pass for those that it selects.
 func (x *exchange) serveUsage(query string) *apiError {
-	if _, err := urlquery.Parse(query, nil); err != nil {
+	parameters, err := urlquery.Parse(query, []string{"from", "to"})
+	if err != nil {
 		return newInvalidRequest("", "%s", err)
+	} else if len(parameters) > 0 {
+		bounds, failure := parseUsageBounds(parameters)
+		if failure != nil {
+			return failure
+		}
+		x.usageBounds = &bounds
 	}
 	x.Kind, x.isQuery = lifecycle.KindUsage, true
 	return nil
@@ -399,6 +409,8 @@ func (x *exchange) submitQuery() *apiError {
 		return x.shed()
 	} else if err != nil {
 		return newReadError(err, requestOverheadBytes)
+	} else if x.usageBounds != nil {
+		return x.submitUsageRange()
 	}
 	x.submit()
 	return nil

@@ -20,13 +20,24 @@ type modelObject struct {
 	OwnedBy string `json:"owned_by"`
 }
 
+// usageTotals are negative if a range has a credit but not its bill.
 type usageTotals struct {
-	Requests          uint64 `json:"billed_requests"`
-	PromptTokens      uint64 `json:"prompt_tokens"`
-	CompletionTokens  uint64 `json:"completion_tokens"`
-	EstimatedRequests uint64 `json:"estimated_requests"`
-	CreditedRequests  uint64 `json:"credited_requests"`
-	CachedTokens      uint64 `json:"cached_tokens"`
+	Requests          int64 `json:"billed_requests"`
+	PromptTokens      int64 `json:"prompt_tokens"`
+	CompletionTokens  int64 `json:"completion_tokens"`
+	EstimatedRequests int64 `json:"estimated_requests"`
+	CreditedRequests  int64 `json:"credited_requests"`
+	CachedTokens      int64 `json:"cached_tokens"`
+}
+
+// add reads each field of usage as two's complement.
+func (t *usageTotals) add(usage protocol.Usage) {
+	t.Requests += int64(usage.Requests)
+	t.PromptTokens += int64(usage.PromptTokens)
+	t.CompletionTokens += int64(usage.CompletionTokens)
+	t.EstimatedRequests += int64(usage.EstimatedRequests)
+	t.CreditedRequests += int64(usage.CreditedRequests)
+	t.CachedTokens += int64(usage.CachedTokens)
 }
 
 type usageRow struct {
@@ -96,23 +107,28 @@ func (x *exchange) serveModel(name string) *apiError {
 	return x.serveFromCatalog(newModelObject(name))
 }
 
-func (x *exchange) renderUsage() []byte {
+// renderUsage takes a nil period for the totals of all time.
+func (x *exchange) renderUsage(sums []protocol.UsageRow, period *usagePeriod) []byte {
 	state, rows := x.gateway.view.Load().catalog, []usageRow{}
-	var totals protocol.Usage
+	var totals usageTotals
 	indexes := map[usageRow]int{}
-	for _, row := range x.Usage {
-		totals.Merge(row.Usage)
+	for _, row := range sums {
+		if row.Usage == (protocol.Usage{}) {
+			continue
+		}
+		totals.add(row.Usage)
 		key := usageRow{Model: state.GetModelName(row.Model), Class: row.Class.String()}
 		if _, exists := indexes[key]; !exists { // An adapter gets a new ID when its definition changes.
 			indexes[key], rows = len(rows), append(rows, key)
 		}
-		(*protocol.Usage)(&rows[indexes[key]].usageTotals).Merge(row.Usage)
+		rows[indexes[key]].add(row.Usage)
 	}
 	return encodeJSON(struct {
 		Name string `json:"name"`
+		*usagePeriod
 		usageTotals
 		Rows []usageRow `json:"rows"`
-	}{state.GetTenant(x.Attempt.Tenant).Name, usageTotals(totals), rows})
+	}{state.GetTenant(x.Attempt.Tenant).Name, period, totals, rows})
 }
 
 func (x *exchange) newStatusObject() statusObject {

@@ -32,6 +32,8 @@ func (c cluster) waitForUsage(billedCount, creditedCount int) {
 		require.Equal(t, http.StatusOK, usage.status, usage)
 		require.EqualValues(t, billedCount, usage.get("billed_requests").Int(), usage)
 		require.EqualValues(t, creditedCount, usage.get("credited_requests").Int(), usage)
+		ranged := c.send(call{gateway: second, tenant: assured, method: http.MethodGet, path: "/v1/usage?from=2020-01"}, nil)
+		require.Equal(t, usage.get("rows").Raw, ranged.get("rows").Raw, "the log's sums differ from the ledger's")
 	}, waitTimeout, 50*time.Millisecond)
 }
 

@@ -68,6 +68,8 @@ func TestRebalanceUnderLoadKeepsFloorsAndEveryFigure(t *testing.T) {
 	c.assertAuditOverAllShards()
 	usage := c.callGateway(moved, http.MethodGet, "/v1/usage", "", http.Header{})
 	assert.Equal(t, c.completions[moved], usage.BilledRequests)
+	usage = c.callGateway(moved, http.MethodGet, "/v1/usage?from=2020-01", "", http.Header{})
+	assert.Equal(t, c.completions[moved], usage.BilledRequests)
 
 	var assuredCount uint64
 	var lastWindow int64

@@ -1,7 +1,6 @@
 package lifecycle
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -120,9 +119,7 @@ func (m *Machine) handleUsage(s *session, reply *protocol.UsageReply) {
 // mergeUsageRows adds rows to sums, which is in order of model and class.
 func mergeUsageRows(sums, rows []protocol.UsageRow) []protocol.UsageRow {
 	for _, row := range rows {
-		index, found := slices.BinarySearchFunc(sums, row, func(a, b protocol.UsageRow) int {
-			return cmp.Or(cmp.Compare(a.Model, b.Model), cmp.Compare(a.Class, b.Class))
-		})
+		index, found := slices.BinarySearchFunc(sums, row, protocol.CompareUsageRows)
 		if found {
 			sums[index].Usage.Merge(row.Usage)
 		} else {

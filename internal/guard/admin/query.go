@@ -9,12 +9,15 @@ import (
 
 // queryParameters has the parameters of each GET route that takes any, by the last element of its path.
 var queryParameters = map[string][]string{
-	"status":   {"summary", "page", "search", "order", "tenant", "model"},
-	"history":  {"range", "tenant"},
-	"node":     {"summary"},
-	"activity": {"windows", "tenant"},
-	"segments": {"through"},
-	"entries":  {"first", "last", "head"},
+	"status":      {"summary", "page", "search", "order", "tenant", "model"},
+	"history":     {"range", "tenant"},
+	"node":        {"summary"},
+	"activity":    {"windows", "tenant"},
+	"segments":    {"through"},
+	"entries":     {"first", "last", "head"},
+	"usage":       {"tenant", "from", "to", "through"},
+	"rollup":      {"first", "last"},
+	"may-contain": {"first", "last", "hashes"},
 }
 
 // checkQuery refuses a query that the request's route would ignore in whole or in part.

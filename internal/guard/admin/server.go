@@ -76,11 +76,12 @@ func Serve(ctx context.Context, address string, credentials *pki.Credentials, no
 		history:       &historyRecorder{shards: map[protocol.ShardID]*shardRecord{}},
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	var recorder sync.WaitGroup
-	defer recorder.Wait()
+	var background sync.WaitGroup
+	defer background.Wait()
 	defer cancel()
-	recorder.Go(func() { s.history.run(ctx, node) })
+	background.Go(func() { s.history.run(ctx, node) })
 	defer s.peers.httpClient.CloseIdleConnections()
+	background.Go(func() { remote.RunSummaryBuilder(ctx, s.getAuditConfig()) })
 	return ops.ServeHTTP(ctx, tls.NewListener(listener, credentials.GetOptionalClientServerConfig()), s.buildRoutes())
 }
 
@@ -125,21 +126,32 @@ func (s *server) buildRoutes() http.Handler {
 			writeResponse(writer, result, err)
 		}))
 	}
-	auditHandler := remote.NewHandler(
-		remote.HandlerConfig{DataDirectory: s.node.GetDataDirectory(), GetCatalog: s.node.GetCatalog,
-			PeerTransport: s.peers.httpClient.Transport,
-			GetReplica: func(number uint32) remote.Replica {
-				if group := s.node.GetGroup(number); group != nil {
-					return group
-				}
-				return nil
-			}},
-	)
-	mux.Handle(
-		"GET /v1/audit/",
-		s.requireToken(func(writer http.ResponseWriter, r *request) { auditHandler.ServeHTTP(writer, r.Request) }),
-	)
+	auditHandler := remote.NewHandler(s.getAuditConfig())
+	tokenHandler := s.requireToken(func(writer http.ResponseWriter, r *request) {
+		auditHandler.ServeHTTP(writer, r.Request)
+	})
+	mux.Handle("GET /v1/audit/", tokenHandler)
+	for _, pattern := range remote.GatewayPatterns {
+		mux.HandleFunc(pattern, func(writer http.ResponseWriter, r *http.Request) {
+			if r.TLS != nil && s.credentials.VerifyClient(*r.TLS, pki.RoleGateway) == nil {
+				auditHandler.ServeHTTP(writer, r)
+			} else {
+				tokenHandler.ServeHTTP(writer, r)
+			}
+		})
+	}
 	return mux
+}
+
+func (s *server) getAuditConfig() remote.HandlerConfig {
+	return remote.HandlerConfig{DataDirectory: s.node.GetDataDirectory(), GetCatalog: s.node.GetCatalog,
+		Member: s.node.GetMemberID(), PeerTransport: s.peers.httpClient.Transport,
+		GetReplica: func(number uint32) remote.Replica {
+			if group := s.node.GetGroup(number); group != nil {
+				return group
+			}
+			return nil
+		}}
 }
 
 // waitForCatalog reports whether the local catalog satisfies condition within replicationDelay.

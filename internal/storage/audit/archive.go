@@ -125,7 +125,13 @@ func Archive(ctx context.Context, dataDirectory, archiveDirectory string) (copie
 			return copiedCount, fmt.Errorf("%s: %w", name, err)
 		}
 	}
-	return copiedCount, archiveClusterID(dataDirectory, archiveDirectory)
+	err = archiveClusterID(dataDirectory, archiveDirectory)
+	for _, group := range groups[1:] {
+		if err == nil {
+			err = BuildSummaries(ctx, archiveDirectory, group, func(step func() error) error { return step() })
+		}
+	}
+	return copiedCount, err
 }
 
 // ArchivePruned starts an archive with the segments that a restored data directory had pruned or lost. It takes them

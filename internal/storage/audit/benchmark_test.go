@@ -56,6 +56,18 @@ func BenchmarkSealedBytes(b *testing.B) {
 	}
 }
 
+func BenchmarkBuildSummaries(b *testing.B) {
+	directory := b.TempDir()
+	writePeakLog(b, directory, 6*time.Second, false)
+	reader, err := wal.OpenSealedReader(filepath.Join(directory, "shard-0"))
+	require.NoError(b, err)
+	for b.Loop() {
+		require.NoError(b, os.RemoveAll(filepath.Join(directory, "shard-0", "summaries")))
+		require.NoError(b, audit.BuildSummaries(b.Context(), directory, 1, runAtOnce))
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/float64(180*reader.GetLastIndex()), "ns/request")
+}
+
 func BenchmarkQueries(b *testing.B) {
 	directory := *logDirectory
 	if directory == "" {
@@ -64,6 +76,7 @@ func BenchmarkQueries(b *testing.B) {
 	if _, err := os.Stat(filepath.Join(directory, "control")); err != nil {
 		writePeakLog(b, directory, *logDuration, false)
 	}
+	require.NoError(b, audit.BuildSummaries(b.Context(), directory, 1, runAtOnce))
 	oneSecond := audit.Query{
 		From: getTime(logDuration.Seconds() / 2).UTC(),
 		To:   getTime(logDuration.Seconds()/2 + 1).UTC(),
@@ -79,6 +92,7 @@ func BenchmarkQueries(b *testing.B) {
 		{"export-one-second", export(oneSecond)},
 		{"export-request-id", export(audit.Query{RequestID: "absent"})},
 		{"usage", func(log *audit.Log) error { _, err := log.ComputeUsage(b.Context(), audit.Query{}); return err }},
+		{"usage-scan", func(log *audit.Log) error { _, err := log.ScanUsage(b.Context(), audit.Query{}); return err }},
 		{"usage-one-second", func(log *audit.Log) error { _, err := log.ComputeUsage(b.Context(), oneSecond); return err }},
 		{"report", func(log *audit.Log) error { _, err := log.ComputeReport(b.Context(), audit.Query{}); return err }},
 		{"verify", func(*audit.Log) error { _, err := audit.Verify(b.Context(), audit.Directories{directory}); return err }},

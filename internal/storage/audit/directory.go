@@ -49,6 +49,15 @@ func (d Directories) ListSegments(ctx context.Context, group uint32) ([]Segment,
 	return d.ListSegmentsAfterGaps(ctx, group)
 }
 
+// ListOwnSegments is ListSegments for the guard that owns dataDirectory: reading a missing summary stores it.
+func ListOwnSegments(ctx context.Context, dataDirectory string, group uint32) ([]Segment, error) {
+	segments, err := Directories{dataDirectory}.ListSegments(ctx, group)
+	if len(segments) > 0 && group != protocol.ControlGroup {
+		segments[0].Summaries.(*summaryFiles).buildsMissing = true
+	}
+	return segments, err
+}
+
 // ListSegmentsAfterGaps returns the segments of group that follow its last missing range.
 func (d Directories) ListSegmentsAfterGaps(ctx context.Context, group uint32) ([]Segment, error) {
 	return d.listSegmentsWith(ctx, group, wal.OpenReaderAfterGaps)
@@ -80,6 +89,10 @@ func (d Directories) listSegmentsWith(
 	segments[len(segments)-1].UncommittedCount = reader.UncommittedCount
 	if group == protocol.ControlGroup {
 		return d.appendControlTails(ctx, segments)
+	}
+	summaries := newSummaryFiles(reader, paths...)
+	for index := range segments {
+		segments[index].Summaries = summaries
 	}
 	return segments, nil
 }
@@ -158,8 +171,12 @@ func (d Directories) Verify(ctx context.Context, group uint32) ([]Verification, 
 	}
 	result := Verification{Group: protocol.GetGroupName(group), Location: strings.Join(paths, ",")}
 	report, err := wal.Verify(ctx, paths...)
+	var segments []Segment
 	if err == nil {
-		_, err = d.ListSegments(ctx, group) // checks the group number and the control tail
+		segments, err = d.ListSegments(ctx, group) // checks the group number and the control tail
+	}
+	if err == nil && group != protocol.ControlGroup {
+		err = segments[0].Summaries.(*summaryFiles).verify(ctx)
 	}
 	if err != nil {
 		result.Error = err.Error()

@@ -21,6 +21,9 @@ func (l *Log) Export(ctx context.Context, query Query, output io.Writer) error {
 		return err
 	}
 	s.forExport, s.end = true, s.to
+	if err := s.selectRequestSegments(ctx); err != nil {
+		return err
+	}
 	for formatted, err := range mapOrdered(ctx, s.readChunks(ctx), getParallelism(), s.formatChunk) {
 		if err != nil {
 			return err

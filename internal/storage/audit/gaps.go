@@ -61,19 +61,28 @@ func (s *scan) selectRunBeforeGap(ctx context.Context, shard protocol.ShardID) b
 // checkOpenTickets fails if the scan has ended at a lost range of a shard while a selected ticket of it was open.
 func (s *scan) checkOpenTickets() error {
 	for _, shard := range s.shards {
-		segments, join := s.log.shards[shard], s.joins[shard.Group()]
-		if join == nil || segments[len(segments)-1].FollowingGap == nil {
+		join := s.joins[shard.Group()]
+		if join == nil {
 			continue
 		}
 		firstArrival := maxTime
 		for ticket := range join.open.all() {
 			firstArrival = min(firstArrival, ticket.arrival)
 		}
-		if firstArrival < maxTime {
-			return fmt.Errorf("%s of %s are lost, and may have outcomes of the range's tickets: "+
-				"pass an --archive that has them, or a --to of %s or earlier", segments[len(segments)-1].FollowingGap,
-				protocol.GetGroupName(shard.Group()), formatTime(firstArrival.Window().Start()))
+		if err := s.checkLostOutcomes(shard, firstArrival); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// checkLostOutcomes takes the firstArrival of the selected tickets of shard that are open, or maxTime without any.
+func (s *scan) checkLostOutcomes(shard protocol.ShardID, firstArrival protocol.Time) error {
+	segments := s.log.shards[shard]
+	if firstArrival == maxTime || segments[len(segments)-1].FollowingGap == nil {
+		return nil
+	}
+	return fmt.Errorf("%s of %s are lost, and may have outcomes of the range's tickets: "+
+		"pass an --archive that has them, or a --to of %s or earlier", segments[len(segments)-1].FollowingGap,
+		protocol.GetGroupName(shard.Group()), formatTime(firstArrival.Window().Start()))
 }

@@ -106,7 +106,7 @@ func (s *scan) joinChunk(ctx context.Context, target *chunk, joins []*ticketJoin
 		case eventAdmit:
 			join.open.put(next.id, &next.request)
 		case eventAssign, eventUnassign, eventAttach, eventOutcome:
-			if s.forExport && next.id <= join.readAbove {
+			if s.forExport && !s.hasAllAdmissions && next.id <= join.readAbove {
 				if err := s.readBackwards(ctx, join, group, next.id); err != nil {
 					return err
 				}

@@ -31,6 +31,8 @@ type Segment struct {
 	Read func(context.Context) ([]wal.Entry, error)
 	// ReadFirst returns at most the first application entry, cheaply.
 	ReadFirst func(context.Context) ([]wal.Entry, error)
+	// Summaries is nil if the source has none for the group.
+	Summaries Summaries
 }
 
 // Source is a place that holds logs.
@@ -54,6 +56,8 @@ type Log struct {
 	shards  [][]Segment // by shard ID; nil for a shard that no source has
 	// needsOnlyLatestCatalog lets a query include a gap of the control log.
 	needsOnlyLatestCatalog bool
+	// usesRollups lets a query include pruned entries that have a rollup.
+	usesRollups bool
 }
 
 // Open lists the history that sources hold. Earlier sources are preferred, and
@@ -103,6 +107,8 @@ type Query struct {
 	RequestID, After string
 	// Interval is the length of a Report's rows, in whole seconds; the default is one window.
 	Interval time.Duration
+	// ByKey divides the rows of a Usage by API key.
+	ByKey bool
 }
 
 // The bounds of an open range. Arithmetic near them does not overflow.

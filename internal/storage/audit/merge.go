@@ -49,6 +49,12 @@ type scan struct {
 	joins []*ticketJoin
 	// lastOutcomeTime is the time of the latest outcome that visitWindows has visited.
 	lastOutcomeTime protocol.Time
+	// prunedRollups replace the pruned entries of shards.
+	prunedRollups map[protocol.ShardID]*rollup
+	// hasAllAdmissions is set if the segments of the scan have the admission of each selected ticket.
+	hasAllAdmissions bool
+	// isSerial limits sumRollups to about one core.
+	isSerial bool
 
 	readCount, totalCount int // of segments
 }
@@ -56,7 +62,7 @@ type scan struct {
 // newScan prepares a scan of the shards that query selects. It fails if entries up
 // to lookback before the query's range were pruned.
 func (l *Log) newScan(ctx context.Context, query Query, lookback protocol.Time) (s *scan, err error) {
-	s = &scan{log: l, end: maxTime}
+	s = &scan{log: l, end: maxTime, prunedRollups: map[protocol.ShardID]*rollup{}}
 	if s.filter, err = l.resolveQuery(query); err != nil {
 		return nil, err
 	}
@@ -77,7 +83,8 @@ func (l *Log) newScan(ctx context.Context, query Query, lookback protocol.Time) 
 	s.start = s.from - lookback
 	for _, shard := range s.shards {
 		if segments := l.shards[shard]; len(segments) > 0 && s.after.getFirstIndex(shard.Group()) < segments[0].FirstIndex {
-			if err := l.checkNotPruned(ctx, shard, s.start); err != nil && !s.selectRunBeforeGap(ctx, shard) {
+			err := l.checkNotPruned(ctx, shard, s.start)
+			if err != nil && !s.selectPrunedRollup(ctx, shard) && !s.selectRunBeforeGap(ctx, shard) {
 				return nil, err
 			}
 		}

@@ -35,7 +35,7 @@ func (d Directories) ReadPrunedTickets(_ context.Context, group uint32) PrunedTi
 	return tickets
 }
 
-// pruneShard is wal.Prune, followed by an update of the shard's PrunedTickets from the archive's copies.
+// pruneShard is wal.Prune, followed by an update of the shard's PrunedTickets and rollup from the archive.
 func pruneShard(
 	ctx context.Context,
 	dataDirectory, archiveDirectory string,
@@ -46,19 +46,25 @@ func pruneShard(
 	path, archivePath := filepath.Join(dataDirectory, name), filepath.Join(archiveDirectory, name)
 	before, beforeError := wal.OpenReaderWithLostGaps(path)
 	removedCount, err := wal.Prune(ctx, path, archivePath)
-	if err != nil || removedCount == 0 {
+	if err != nil {
 		return removedCount, err
 	}
 	after, afterError := wal.OpenReaderWithLostGaps(path)
 	archive, archiveError := wal.OpenReaderAfterGaps(archivePath)
 	// wal.Prune accepts a log with a gap that is under repair, which a reader refuses. The file then stays as it is.
-	if beforeError == nil && afterError == nil && archiveError == nil && before.Start.Index < after.Start.Index {
+	if beforeError != nil || afterError != nil || archiveError != nil {
+		return removedCount, nil
+	}
+	if before.Start.Index < after.Start.Index {
 		segments := convertSegments(archive.Segments)
 		segments = segments[findSegment(segments, before.Start.Index+1):findSegment(segments, after.Start.Index+1)]
 		tickets := Directories{dataDirectory}.ReadPrunedTickets(ctx, group)
 		if err = tickets.applySegments(ctx, group, segments); err == nil {
 			err = writeFile(filepath.Join(path, prunedTicketsName), after.Start.Index, tickets)
 		}
+	}
+	if err == nil { // A replica that has joined or was restored after a prune gets its rollup too.
+		err = savePrunedRollup(ctx, path, before, after, newSummaryFiles(archive, archivePath))
 	}
 	return removedCount, err
 }

@@ -91,7 +91,7 @@ func (r *replayer) countSegment() {
 
 // Replay applies every shard's log to a new ledger, with the code that the guards run, and
 // checks what no single ledger can: reservations against capacity, request IDs against all
-// earlier generations, and ComputeUsage against the ledgers' bills. It keeps the request IDs
+// earlier generations, and ScanUsage against the ledgers' bills. It keeps the request IDs
 // in a temporary directory. A broken invariant is in the result, not the error.
 func (l *Log) Replay(ctx context.Context) (_ *Replay, err error) {
 	selected, err := l.newScan(ctx, Query{}, 0)
@@ -109,7 +109,7 @@ func (l *Log) Replay(ctx context.Context) (_ *Replay, err error) {
 	for _, segments := range l.shards {
 		r.totalCount += len(segments)
 	}
-	// The ledgers and ComputeUsage share each read, which a guard may have to decompress and send.
+	// The ledgers and ScanUsage share each read, which a guard may have to decompress and send.
 	usageLog := &Log{control: l.control, shards: slices.Clone(l.shards)}
 	group, groupContext := errgroup.WithContext(ctx)
 	for _, shard := range selected.shards {
@@ -120,7 +120,7 @@ func (l *Log) Replay(ctx context.Context) (_ *Replay, err error) {
 	}
 	var usage *Usage
 	group.Go(func() (err error) {
-		usage, err = usageLog.ComputeUsage(groupContext, Query{})
+		usage, err = usageLog.ScanUsage(groupContext, Query{})
 		return err
 	})
 	if err := group.Wait(); err != nil {
@@ -134,7 +134,7 @@ func (l *Log) Replay(ctx context.Context) (_ *Replay, err error) {
 		r.result.UnverifiedDecisions += shard.unverifiedDecisions
 		for _, account := range shard.ledger.GetAccounts() {
 			for class, sum := range account.Usage {
-				sums.getOrCreate(account.Tenant, account.Model, protocol.Class(class)).Merge(sum)
+				sums.getOrCreate(billKey{tenant: account.Tenant, model: uint32(account.Model), class: uint32(class)}).Merge(sum)
 			}
 		}
 	}

@@ -168,14 +168,16 @@ func (l *Log) ComputeReport(ctx context.Context, query Query) (*Report, error) {
 		b.coverage[next.group].ObserveTime(next.header.Time, s.to)
 		b.lastIndexes[next.group] = next.index
 	}
-	openCount, err := s.visitWindows(ctx, b.visitEvent, b.finishChunk)
+	openCount, err := s.visitWindows(ctx, b.visitEvent, func(now protocol.Time) bool {
+		return b.finishChunk(now) && hasUnregisteredGateways
+	})
+	if err == nil && hasUnregisteredGateways {
+		err = b.inferGaps(ctx)
+	} else if err == nil && s.to < maxTime && openCount == 0 {
+		err = b.addLateCounts(ctx)
+	}
 	if err != nil {
 		return nil, err
-	}
-	if hasUnregisteredGateways {
-		if err := b.inferGaps(ctx); err != nil {
-			return nil, err
-		}
 	}
 	b.addOpenTickets()
 	b.markIncomplete()

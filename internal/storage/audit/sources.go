@@ -95,7 +95,7 @@ func findSegmentOf(segments []Segment, index uint64) *Segment {
 // entries of one replica may span segments that another has sealed.
 func sliceSegment(segment Segment, firstIndex, lastIndex uint64) Segment {
 	part := segment
-	part.FirstIndex, part.LastIndex = firstIndex, lastIndex
+	part.FirstIndex, part.LastIndex, part.Summaries = firstIndex, lastIndex, nil
 	part.Read = func(ctx context.Context) ([]wal.Entry, error) {
 		entries, err := segment.Read(ctx)
 		isOutside := func(entry wal.Entry) bool { return entry.Index < firstIndex || entry.Index > lastIndex }

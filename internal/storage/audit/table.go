@@ -24,6 +24,9 @@ type Table struct {
 func (u *Usage) GetTable() Table {
 	columns := []string{"tenant", "model", "class", "billed_requests", "prompt_tokens", "completion_tokens", "final",
 		"estimated_requests", "credited_requests", "cached_tokens"}
+	if u.isByKey {
+		columns = append(columns, "key_id")
+	}
 	return Table{columns, func(yield func([]any) bool) {
 		for _, tenant := range u.Tenants {
 			rows := tenant.Rows
@@ -33,6 +36,9 @@ func (u *Usage) GetTable() Table {
 			for _, row := range rows {
 				cells := []any{tenant.Name, row.Model, row.Class, row.BilledRequests, row.PromptTokens, row.CompletionTokens,
 					u.Final, row.EstimatedRequests, row.CreditedRequests, row.CachedTokens}
+				if u.isByKey {
+					cells = append(cells, row.KeyID)
+				}
 				if !yield(cells) {
 					return
 				}

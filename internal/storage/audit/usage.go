@@ -60,6 +60,7 @@ type Period struct {
 type Usage struct {
 	Period
 	Tenants []TenantUsage `json:"tenants"` // by name
+	isByKey bool
 }
 
 // TenantUsage is one tenant's bill.
@@ -73,6 +74,8 @@ type TenantUsage struct {
 type UsageRow struct {
 	Model string `json:"model"`
 	Class string `json:"class"`
+	// KeyID is set with Query.ByKey, except for credits, whose records have no API key.
+	KeyID protocol.KeyID `json:"key_id,omitzero"`
 	Totals
 }
 
@@ -80,12 +83,12 @@ type UsageRow struct {
 type billKey struct {
 	tenant       protocol.TenantID
 	model, class uint32
+	apiKey       protocol.KeyID
 }
 
 type bills map[billKey]*protocol.Usage
 
-func (b bills) getOrCreate(tenant protocol.TenantID, model protocol.ModelID, class protocol.Class) *protocol.Usage {
-	key := billKey{tenant, uint32(model), uint32(class)}
+func (b bills) getOrCreate(key billKey) *protocol.Usage {
 	usage := b[key]
 	if usage == nil {
 		usage = new(protocol.Usage)
@@ -189,6 +192,22 @@ func (s *scan) visitWindows(
 // ComputeUsage returns the bills of the selected tenants.
 func (l *Log) ComputeUsage(ctx context.Context, query Query) (*Usage, error) {
 	billing := *l
+	billing.needsOnlyLatestCatalog, billing.usesRollups = true, true
+	s, err := billing.newScan(ctx, query, decisionLead)
+	if err != nil {
+		return nil, err
+	}
+	sums, openCount, err := s.sumRollups(ctx, query.ByKey)
+	if err != nil {
+		return nil, err
+	}
+	period, err := s.describePeriod(ctx, query, openCount)
+	return &Usage{period, l.listBills(sums, s.tenant), query.ByKey}, err
+}
+
+// ScanUsage is ComputeUsage without Query.ByKey. It reads each entry once, and no rollup.
+func (l *Log) ScanUsage(ctx context.Context, query Query) (*Usage, error) {
+	billing := *l
 	billing.needsOnlyLatestCatalog = true
 	s, err := billing.newScan(ctx, query, decisionLead)
 	if err != nil {
@@ -196,11 +215,12 @@ func (l *Log) ComputeUsage(ctx context.Context, query Query) (*Usage, error) {
 	}
 	sums := bills{}
 	openCount, err := s.visitWindows(ctx, func(next *event, _ *entry) {
+		key := billKey{tenant: next.tenant, model: uint32(next.model), class: uint32(next.class)}
 		switch next.kind {
 		case eventOutcome:
-			sums.getOrCreate(next.tenant, next.model, next.class).Add(&next.outcome)
+			sums.getOrCreate(key).Add(&next.outcome)
 		case eventCredit:
-			sums.getOrCreate(next.tenant, next.model, next.class).Reverse(&next.outcome)
+			sums.getOrCreate(key).Reverse(&next.outcome)
 		default:
 		}
 	}, func(protocol.Time) bool { return false })
@@ -208,14 +228,15 @@ func (l *Log) ComputeUsage(ctx context.Context, query Query) (*Usage, error) {
 		return nil, err
 	}
 	period, err := s.describePeriod(ctx, query, openCount)
-	return &Usage{period, l.listBills(sums, s.tenant)}, err
+	return &Usage{period, l.listBills(sums, s.tenant), false}, err
 }
 
-// mergeRows sums adjacent rows of one model name and class. An adapter gets a new ID when its definition changes.
+// mergeRows sums adjacent rows of one model name, class and key. An adapter gets a new ID when its definition changes.
 func mergeRows(rows []UsageRow) []UsageRow {
 	merged := rows[:0]
 	for _, row := range rows {
-		if last := len(merged) - 1; last >= 0 && merged[last].Model == row.Model && merged[last].Class == row.Class {
+		if last := len(merged) - 1; last >= 0 && merged[last].Model == row.Model && merged[last].Class == row.Class &&
+			merged[last].KeyID == row.KeyID {
 			merged[last].add(row.Totals)
 		} else {
 			merged = append(merged, row)
@@ -235,7 +256,7 @@ func (l *Log) listBills(sums bills, selected protocol.TenantID) []TenantUsage {
 	for key, sum := range sums {
 		if *sum != (protocol.Usage{}) {
 			rows[key.tenant] = append(rows[key.tenant], UsageRow{l.control.getModelName(protocol.ModelID(key.model)),
-				protocol.Class(key.class).String(), convertUsage(sum)})
+				protocol.Class(key.class).String(), key.apiKey, convertUsage(sum)})
 		}
 	}
 	tenants := make([]TenantUsage, 0, len(rows))
@@ -243,7 +264,9 @@ func (l *Log) listBills(sums bills, selected protocol.TenantID) []TenantUsage {
 		bill := TenantUsage{Name: l.control.getTenantName(id), Rows: rows[id]}
 		slices.SortFunc(
 			bill.Rows,
-			func(a, b UsageRow) int { return cmp.Or(cmp.Compare(a.Model, b.Model), cmp.Compare(a.Class, b.Class)) },
+			func(a, b UsageRow) int {
+				return cmp.Or(cmp.Compare(a.Model, b.Model), cmp.Compare(a.Class, b.Class), cmp.Compare(a.KeyID, b.KeyID))
+			},
 		)
 		bill.Rows = mergeRows(bill.Rows)
 		for _, row := range bill.Rows {

@@ -235,6 +235,16 @@ func (d directory) createDirectory(name string) error {
 	return d.syncDirectory(parent)
 }
 
+// CreateSubdirectory creates the directory at path with the owner of its parent, unless it exists.
+func CreateSubdirectory(path string) error {
+	if err := os.Mkdir(path, 0o700); errors.Is(err, os.ErrExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return inheritParentOwner(path)
+}
+
 // inheritParentOwner durably applies atomicfile.InheritOwner to the new directory at path.
 func inheritParentOwner(path string) error {
 	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_DIRECTORY|syscall.O_NOFOLLOW, 0)

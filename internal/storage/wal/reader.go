@@ -67,6 +67,9 @@ type Segment struct {
 	tail   []Entry
 }
 
+// GetCheckpoint returns the hash chain at the end of a sealed segment.
+func (s Segment) GetCheckpoint() Checkpoint { return s.header.Last }
+
 // OpenReader merges the history of one group from a replication directory, its archives, or both.
 // It fails with ErrCorrupt if any range is missing, except for the oldest segments of an archive.
 // It writes nothing and takes no lock.
@@ -96,6 +99,19 @@ func OpenReaderAfterGaps(directories ...string) (*Reader, error) {
 	if errors.Is(err, ErrCorrupt) {
 		return mergeDirectories(vfs.Default, directories, skipGaps)
 	}
+	return reader, err
+}
+
+// OpenSealedReader lists the sealed segments of one directory that follow its last missing range. It does not read
+// the unsealed entries, and checks only that the segments form a chain.
+func OpenSealedReader(path string) (*Reader, error) {
+	d, reader := directory{fileSystem: vfs.Default, path: path}, &Reader{gapPolicy: skipGaps}
+	segments, err := d.readSegmentHeaders()
+	if err != nil || len(segments) == 0 {
+		return reader, err
+	}
+	reader.Group, reader.Start = segments[0].header.Group, segments[0].header.Previous
+	_, err = reader.chainSegments(segments, nil)
 	return reader, err
 }
 
@@ -141,18 +157,27 @@ func readSource(d directory) (result source, err error) {
 	} else if err != nil {
 		return result, err
 	}
+	if result.segments, err = d.readSegmentHeaders(); err != nil {
+		return result, err
+	}
+	result.anchors = append(result.anchors, result.head.Checkpoint)
+	result.pruned, err = d.readPruned()
+	return result, err
+}
+
+func (d directory) readSegmentHeaders() (segments []Segment, err error) {
 	ranges, err := d.listSegments()
 	if err != nil {
-		return result, err
+		return nil, err
 	}
 	for _, r := range ranges {
 		header, err := d.readSegmentHeader(r)
 		if errors.Is(err, fs.ErrNotExist) { // It was pruned or deleted meanwhile.
 			continue
 		} else if err != nil {
-			return result, err
+			return nil, err
 		}
-		result.segments = append(result.segments, Segment{
+		segments = append(segments, Segment{
 			FirstIndex: r.firstIndex,
 			LastIndex:  r.lastIndex,
 			Sealed:     true,
@@ -161,9 +186,7 @@ func readSource(d directory) (result source, err error) {
 			header:     header,
 		})
 	}
-	result.anchors = append(result.anchors, result.head.Checkpoint)
-	result.pruned, err = d.readPruned()
-	return result, err
+	return segments, nil
 }
 
 func (d directory) isArchive() bool {

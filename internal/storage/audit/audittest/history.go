@@ -124,6 +124,15 @@ func (s *Shard) AppendEntry(now protocol.Time, records ...record.Record) {
 	s.endEntry()
 }
 
+// AppendUnchecked appends an entry of records that follows the decision lastDecision. It leaves the ledger unchanged.
+func (s *Shard) AppendUnchecked(now protocol.Time, lastDecision protocol.DecisionID, records ...record.Record) {
+	s.encoder.Begin(s.encoder.Bytes(), record.Header{Time: now, LeaseUntil: now, LastDecision: lastDecision})
+	for _, next := range records {
+		s.encoder.Append(next)
+	}
+	s.endEntry()
+}
+
 func (s *Shard) beginEntry(now protocol.Time) {
 	header := record.Header{Time: now, LeaseUntil: now.Add(catalog.ReservationLease - 100*time.Millisecond),
 		LastDecision: s.Ledger.LastDecision, LastAssignment: s.Ledger.LastAssignment,

@@ -34,8 +34,8 @@ const (
 	maxBodyBytes = 1 << 30
 )
 
-// statusCorrupt is the HTTP status of a wal.ErrCorrupt.
-const statusCorrupt = http.StatusInternalServerError
+// These are the HTTP statuses of wal.ErrCorrupt and audit.ErrPruned.
+const statusCorrupt, statusPruned = http.StatusInternalServerError, http.StatusGone
 
 // errPermanent marks a refusal, such as of the token, that no retry can change.
 var errPermanent = errors.New("request refused")
@@ -48,6 +48,8 @@ type Config struct {
 	Token  string
 	// LeaderTimeout bounds the wait for a group to have a leader. The default is 10 s.
 	LeaderTimeout time.Duration
+	// HasAllReplicas says that URLs has every replica of the groups that are read, so no other guard is asked.
+	HasAllReplicas bool
 }
 
 // NewConfig returns the configuration for the cluster of a cluster file.
@@ -103,7 +105,9 @@ func (s *Source) get(ctx context.Context, guardURL string, group uint32, resourc
 	if response.StatusCode != http.StatusOK {
 		message, _ := io.ReadAll(io.LimitReader(response.Body, 1024)) // The status is the error.
 		err := fmt.Errorf("%s: %s: %s", guardURL, response.Status, strings.TrimSpace(string(message)))
-		if response.StatusCode < http.StatusInternalServerError {
+		if response.StatusCode == statusPruned {
+			err = fmt.Errorf("%w: %w", audit.ErrPruned, err)
+		} else if response.StatusCode < http.StatusInternalServerError {
 			err = fmt.Errorf("%w: %w", errPermanent, err)
 		} else if response.StatusCode == statusCorrupt {
 			err = fmt.Errorf("%w: %w", wal.ErrCorrupt, err)
@@ -175,7 +179,8 @@ func (s *Source) probeGuards(ctx context.Context, group uint32, isQuick bool) []
 			probes = discovered
 		}
 	}
-	if slices.ContainsFunc(members, func(url string) bool { return !slices.Contains(s.config.URLs, url) }) {
+	if !s.config.HasAllReplicas &&
+		slices.ContainsFunc(members, func(url string) bool { return !slices.Contains(s.config.URLs, url) }) {
 		// The members' addresses may be unreachable from here, as behind a forwarded port.
 		if !isSufficient() && !s.prefersRelay.Load() {
 			improve(members)
@@ -235,22 +240,31 @@ func (s *Source) ListSegments(ctx context.Context, group uint32) ([]audit.Segmen
 	}
 }
 
-func (s *Source) listSegmentsOnce(ctx context.Context, group uint32) ([]audit.Segment, error) {
-	probes := s.probeGuards(ctx, group, true)
+// findReplicas returns the replicas in order of preference, and an index at or above every committed entry.
+func (s *Source) findReplicas(ctx context.Context, group uint32) (probes []probe, through uint64, err error) {
+	probes = s.probeGuards(ctx, group, true)
 	slices.SortStableFunc(probes, func(a, b probe) int { return cmp.Compare(a.getRank(), b.getRank()) })
-	var through uint64
 	var failures []error
 	for _, result := range probes {
 		through, failures = max(through, result.Index), append(failures, result.err)
 	}
 	if err := errors.Join(failures...); through == 0 && errors.Is(err, errPermanent) {
-		return nil, failures[slices.IndexFunc(failures, func(err error) bool { return errors.Is(err, errPermanent) })]
+		return nil, 0, failures[slices.IndexFunc(failures, func(err error) bool { return errors.Is(err, errPermanent) })]
 	} else if through == 0 {
-		return nil, errors.Join(
+		return nil, 0, errors.Join(
 			errors.New("no guard is the leader with a majority; --data-dir reads a guard's disk without one"),
 			err,
 		)
 	}
+	return probes, through, nil
+}
+
+func (s *Source) listSegmentsOnce(ctx context.Context, group uint32) ([]audit.Segment, error) {
+	probes, through, err := s.findReplicas(ctx, group)
+	if err != nil {
+		return nil, err
+	}
+	var failures []error
 	var best []indexRange
 	var urls []string // the replica of best first
 	for _, result := range probes {
@@ -275,7 +289,8 @@ func (s *Source) listSegmentsOnce(ctx context.Context, group uint32) ([]audit.Se
 	segments := make([]audit.Segment, len(best))
 	for position, bounds := range best {
 		segments[position] = audit.Segment{FirstIndex: bounds.First, LastIndex: bounds.Last,
-			Read: func(ctx context.Context) ([]wal.Entry, error) { return s.readEntries(ctx, replicas, group, bounds, "") },
+			Summaries: clusterSummaries{s, replicas, group},
+			Read:      func(ctx context.Context) ([]wal.Entry, error) { return s.readEntries(ctx, replicas, group, bounds, "") },
 			ReadFirst: func(ctx context.Context) ([]wal.Entry, error) {
 				return s.readEntries(ctx, replicas, group, bounds, "&head=1")
 			}}

@@ -43,6 +43,7 @@ type Replica interface {
 // HandlerConfig connects a handler to its guard.
 type HandlerConfig struct {
 	DataDirectory string
+	Member        protocol.MemberID
 	// GetReplica returns a nil interface for a group that the guard does not host.
 	GetReplica func(group uint32) Replica
 	GetCatalog func() *catalog.Catalog
@@ -66,7 +67,9 @@ type indexRange struct {
 
 type handler struct {
 	HandlerConfig
-	reads *semaphore.Weighted
+	reads, usageQueries *semaphore.Weighted
+	// tenantQueries has a *semaphore.Weighted for each protocol.TenantID that has asked for its usage.
+	tenantQueries sync.Map
 
 	mutex    sync.Mutex // protects listings
 	listings map[uint32][]audit.Segment
@@ -78,6 +81,7 @@ func NewHandler(config HandlerConfig) http.Handler {
 	h := &handler{
 		HandlerConfig: config,
 		reads:         semaphore.NewWeighted(maxConcurrentReads),
+		usageQueries:  semaphore.NewWeighted(1),
 		listings:      map[uint32][]audit.Segment{},
 	}
 	h.expiry = time.AfterFunc(listingLifetime, func() {
@@ -89,7 +93,8 @@ func NewHandler(config HandlerConfig) http.Handler {
 	mux.HandleFunc("GET "+relayPrefix+"{address}"+pathPrefix+"{group}/{resource}", h.serveRelay)
 	for name, serve := range map[string]func(*http.Request, uint32) ([]byte, error){
 		"read-index": h.serveReadIndex, "segments": h.serveSegments, "entries": h.serveEntries, "verify": h.serveVerify,
-		"pruned-tickets": h.servePrunedTickets,
+		"pruned-tickets": h.servePrunedTickets, "rollup": h.serveRollup, "may-contain": h.serveMayContain,
+		"usage": h.serveUsage,
 	} {
 		mux.HandleFunc("GET "+pathPrefix+"{group}/"+name, func(writer http.ResponseWriter, request *http.Request) {
 			var body []byte
@@ -102,6 +107,8 @@ func NewHandler(config HandlerConfig) http.Handler {
 				http.Error(writer, err.Error(), http.StatusBadRequest)
 			case errors.Is(err, wal.ErrCorrupt):
 				http.Error(writer, err.Error(), statusCorrupt)
+			case errors.Is(err, audit.ErrPruned):
+				http.Error(writer, err.Error(), statusPruned)
 			case err != nil:
 				http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 			default:
@@ -157,6 +164,18 @@ func reachesIndex(segments []audit.Segment, index uint64) bool {
 	return len(segments) > 0 && segments[len(segments)-1].LastIndex >= index
 }
 
+// getListing returns the cached listing of the group if it reaches index through, and otherwise a new one.
+func (h *handler) getListing(ctx context.Context, group uint32, through uint64) ([]audit.Segment, error) {
+	h.mutex.Lock()
+	segments := h.listings[group]
+	h.expiry.Reset(listingLifetime)
+	h.mutex.Unlock()
+	if reachesIndex(segments, through) {
+		return segments, nil
+	}
+	return h.refreshListing(ctx, group, through)
+}
+
 // refreshListing lists the group's segments, once they reach index through.
 func (h *handler) refreshListing(ctx context.Context, group uint32, through uint64) ([]audit.Segment, error) {
 	replica := h.GetReplica(group)
@@ -170,7 +189,7 @@ func (h *handler) refreshListing(ctx context.Context, group uint32, through uint
 		return nil, err
 	}
 	defer h.reads.Release(1)
-	segments, err := audit.Directories{h.DataDirectory}.ListSegments(ctx, group)
+	segments, err := audit.ListOwnSegments(ctx, h.DataDirectory, group)
 	if err != nil {
 		return nil, err
 	}
@@ -204,15 +223,9 @@ func (h *handler) serveEntries(request *http.Request, group uint32) ([]byte, err
 		return nil, err
 	}
 	ctx := request.Context()
-	h.mutex.Lock()
-	segments := h.listings[group]
-	h.expiry.Reset(listingLifetime)
-	h.mutex.Unlock()
-	var err error
-	if !reachesIndex(segments, last) {
-		if segments, err = h.refreshListing(ctx, group, last); err != nil {
-			return nil, err
-		}
+	segments, err := h.getListing(ctx, group, last)
+	if err != nil {
+		return nil, err
 	}
 	position := slices.IndexFunc(
 		segments,

@@ -1,0 +1,184 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+	"iter"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+// A block is the segments whose FirstIndex is equal after a right shift. Blocks have rollups too, so that
+// the count of rollups in a bill is logarithmic in the length of its range.
+const (
+	maxBlockShift  = 28
+	minBlockShift  = 4
+	blockShiftStep = 4
+)
+
+// splitBlocks yields the blocks of segments at shift, or single segments below minBlockShift.
+func splitBlocks(segments []Segment, shift int) iter.Seq[[]Segment] {
+	return func(yield func([]Segment) bool) {
+		for len(segments) > 0 {
+			count := 1
+			for shift >= minBlockShift && count < len(segments) &&
+				segments[count].FirstIndex>>shift == segments[0].FirstIndex>>shift {
+				count++
+			}
+			if !yield(segments[:count]) {
+				return
+			}
+			segments = segments[count:]
+		}
+	}
+}
+
+// readRollup returns nil if the source of segment has no intact rollup of the range.
+func readRollup(ctx context.Context, segment Segment, firstIndex, lastIndex uint64) *rollup {
+	if segment.Summaries == nil {
+		return nil
+	}
+	return decodeRollup(segment.Summaries.ReadRollup(ctx, firstIndex, lastIndex), firstIndex, lastIndex)
+}
+
+// rollupPart is a block with its rollup, or one segment without it.
+type rollupPart struct {
+	segments []Segment
+	rollup   *rollup
+}
+
+// visitParts covers segments with the largest blocks whose rollups satisfy acceptsBlock, until visit returns false.
+func visitParts(
+	ctx context.Context,
+	segments []Segment,
+	shift int,
+	acceptsBlock func(*rollup) bool,
+	visit func(rollupPart) bool,
+) bool {
+	for block := range splitBlocks(segments, shift) {
+		part := rollupPart{segments: block}
+		if len(block) > 1 {
+			part.rollup = readRollup(ctx, block[0], block[0].FirstIndex, block[len(block)-1].LastIndex)
+			if part.rollup == nil || !acceptsBlock(part.rollup) {
+				if !visitParts(ctx, block, shift-blockShiftStep, acceptsBlock, visit) {
+					return false
+				}
+				continue
+			}
+		}
+		if !visit(part) {
+			return false
+		}
+	}
+	return true
+}
+
+// readParts yields, in order, rollups that cover segments. It decodes each segment
+// that is in no accepted block, and has no rollup that selected can use.
+func readParts(
+	ctx context.Context,
+	group uint32,
+	segments []Segment,
+	selected *filter,
+	acceptsBlock func(*rollup) bool,
+	parallelism int,
+) iter.Seq2[rollupPart, error] {
+	return func(yield func(rollupPart, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		parts := func(yield func(rollupPart, error) bool) {
+			visitParts(ctx, segments, maxBlockShift, acceptsBlock, func(part rollupPart) bool { return yield(part, nil) })
+		}
+		completePart := func(part rollupPart) (rollupPart, error) {
+			segment := part.segments[0]
+			if part.rollup == nil {
+				part.rollup = readRollup(ctx, segment, segment.FirstIndex, segment.LastIndex)
+			}
+			if part.rollup != nil && selected.canUseRollup(part.rollup) {
+				return part, nil
+			}
+			entries, err := segment.Read(ctx)
+			if err != nil {
+				return part, fmt.Errorf("%s: %w", protocol.GetGroupName(group), err)
+			}
+			part.rollup, err = computeRollup(group, entries, selected, nil)
+			return part, err
+		}
+		for part, err := range mapOrdered(ctx, parts, parallelism, completePart) {
+			if !yield(part, err) || err != nil {
+				cancel() // mapOrdered waits for its goroutines before the deferred call would run.
+				return
+			}
+		}
+	}
+}
+
+// selectPrunedRollup reports whether the rollup of the pruned entries of shard can replace them in a bill.
+func (s *scan) selectPrunedRollup(ctx context.Context, shard protocol.ShardID) bool {
+	if !s.log.usesRollups {
+		return false
+	}
+	first := s.log.shards[shard][0]
+	pruned := readRollup(ctx, first, 1, first.FirstIndex-1)
+	if pruned == nil || !s.canUseRollup(pruned) {
+		return false
+	}
+	s.prunedRollups[shard] = pruned
+	return true
+}
+
+// sumRollups returns the bills of the selected tickets and credits, and the count of those tickets that are open.
+func (s *scan) sumRollups(ctx context.Context, byKey bool) (sums bills, openCount int64, err error) {
+	sums = bills{}
+	for _, shard := range s.shards {
+		total, err := s.sumShard(ctx, shard)
+		if err != nil {
+			return nil, 0, err
+		}
+		for key, row := range total.rows {
+			if !byKey {
+				key.apiKey = 0
+			}
+			sums.getOrCreate(key.billKey).Merge(row.usage)
+			s.lastOutcomeTime = max(s.lastOutcomeTime, row.lastOutcomeTime)
+		}
+		firstArrival := maxTime
+		for _, ticket := range total.open {
+			firstArrival = min(firstArrival, ticket.window.Start())
+		}
+		if err := s.checkLostOutcomes(shard, firstArrival); err != nil {
+			return nil, 0, err
+		}
+		openCount += int64(len(total.open))
+	}
+	return sums, openCount, nil
+}
+
+func (s *scan) sumShard(ctx context.Context, shard protocol.ShardID) (*rollup, error) {
+	segments, total := s.log.shards[shard], newRollup()
+	if pruned := s.prunedRollups[shard]; pruned != nil {
+		total.appendRollup(pruned, &s.filter)
+	}
+	first, err := seekTime(ctx, segments, s.start)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", protocol.GetGroupName(shard.Group()), err)
+	}
+	s.totalCount += len(segments) - first
+	parallelism := getParallelism()
+	if s.isSerial {
+		parallelism = 0 // mapOrdered then converts only the next part while the loop has one.
+	}
+	for part, err := range readParts(ctx, shard.Group(), segments[first:], &s.filter, s.canUseRollup, parallelism) {
+		if err != nil {
+			return nil, err
+		}
+		total.appendRollup(part.rollup, &s.filter)
+		total.earlierOutcomes = total.earlierOutcomes[:0] // Their tickets are not selected.
+		s.readCount += len(part.segments) - 1
+		s.countReadSegment()
+		if total.lastTime > s.to+decisionDelay && len(total.open) == 0 {
+			break
+		}
+	}
+	return total, nil
+}

@@ -1,0 +1,320 @@
+package audit
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/floorguard/floorguard/internal/base/atomicfile"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/wal"
+)
+
+// Summaries are the rollups and request filters of a shard's sealed segments. They are derived data: a reader
+// decodes the segments instead if one is missing or damaged. Methods are safe for concurrent use.
+type Summaries interface {
+	// ReadRollup returns the encoded rollup of a segment, a block or the pruned entries; or nil.
+	ReadRollup(ctx context.Context, firstIndex, lastIndex uint64) []byte
+	// MayContain returns false only if the request filter of that segment has none of hashes.
+	MayContain(ctx context.Context, firstIndex, lastIndex uint64, hashes []uint64) bool
+}
+
+// The files in summariesDirectory are named FIRST-LAST-HASH. The hash chain at LAST ties each to one history.
+const (
+	summariesDirectory = "summaries"
+	rollupSuffix       = ".rollup"
+	filterSuffix       = ".filter"
+)
+
+// summaryFiles is the Summaries of a listing of directories.
+type summaryFiles struct {
+	group uint32
+	// paths are the group's directories. Writes go to the first.
+	paths []string
+	// start is the chain before sealed.
+	start  wal.Checkpoint
+	sealed []wal.Segment
+	// buildsMissing makes a read of one segment's summary store it if it is missing or damaged.
+	buildsMissing bool
+}
+
+func newSummaryFiles(reader *wal.Reader, paths ...string) *summaryFiles {
+	sealed := slices.DeleteFunc(slices.Clone(reader.Segments), func(segment wal.Segment) bool { return !segment.Sealed })
+	return &summaryFiles{group: reader.Group, paths: paths, start: reader.Start, sealed: sealed}
+}
+
+func (f *summaryFiles) listSegments() []Segment {
+	segments := convertSegments(f.sealed)
+	for index := range segments {
+		segments[index].Summaries = f
+	}
+	return segments
+}
+
+// findSegment returns the sealed segment that ends at lastIndex, or nil.
+func (f *summaryFiles) findSegment(lastIndex uint64) *wal.Segment {
+	position, found := slices.BinarySearchFunc(f.sealed, lastIndex, func(segment wal.Segment, index uint64) int {
+		return int(int64(segment.LastIndex - index))
+	})
+	if !found {
+		return nil
+	}
+	return &f.sealed[position]
+}
+
+// formatName returns a file's path in a group's directory, or "" if the hash chain at lastIndex is unknown.
+func (f *summaryFiles) formatName(firstIndex, lastIndex uint64, suffix string) string {
+	end := f.start
+	if segment := f.findSegment(lastIndex); segment != nil {
+		end = segment.GetCheckpoint()
+	}
+	if end.Index != lastIndex {
+		return ""
+	}
+	return filepath.Join(summariesDirectory, fmt.Sprintf("%016d-%016d-%s%s", firstIndex, lastIndex, end.Hash, suffix))
+}
+
+// ReadRollup implements Summaries.
+func (f *summaryFiles) ReadRollup(_ context.Context, firstIndex, lastIndex uint64) []byte {
+	name := f.formatName(firstIndex, lastIndex, rollupSuffix)
+	for _, path := range f.paths {
+		if data, err := os.ReadFile(filepath.Join(path, name)); err == nil {
+			if _, err := DecodeEntryRange(data); err == nil {
+				return data
+			}
+		}
+	}
+	return f.buildOnRead(firstIndex, lastIndex)
+}
+
+// MayContain implements Summaries.
+func (f *summaryFiles) MayContain(_ context.Context, firstIndex, lastIndex uint64, hashes []uint64) bool {
+	name := f.formatName(firstIndex, lastIndex, filterSuffix)
+	for _, path := range f.paths {
+		if mayContain, err := searchFilter(filepath.Join(path, name), hashes); err == nil {
+			return mayContain
+		}
+	}
+	if f.buildOnRead(firstIndex, lastIndex) == nil {
+		return true
+	}
+	mayContain, _ := searchFilter(filepath.Join(f.paths[0], name), hashes) // It is true with an error.
+	return mayContain
+}
+
+// buildOnRead returns the encoded rollup of one segment, or nil.
+func (f *summaryFiles) buildOnRead(firstIndex, lastIndex uint64) []byte {
+	segment := f.findSegment(lastIndex)
+	if !f.buildsMissing || segment == nil || segment.FirstIndex != firstIndex {
+		return nil
+	}
+	data, _ := f.buildSegment(segment) // The reader's own read reports a damaged segment, and needs no write.
+	return data
+}
+
+func (f *summaryFiles) summarizeSegment(segment *wal.Segment) (*rollup, *filterBuilder, error) {
+	entries, err := segment.Read()
+	if err != nil {
+		return nil, nil, err
+	}
+	requests := new(filterBuilder)
+	result, err := computeRollup(f.group, entries, &selectAll, requests.addRecord)
+	return result, requests, err
+}
+
+// buildSegment stores the summaries of segment. It returns the encoded rollup even if a write fails.
+func (f *summaryFiles) buildSegment(segment *wal.Segment) ([]byte, error) {
+	result, requests, err := f.summarizeSegment(segment)
+	if err != nil {
+		return nil, err
+	}
+	first, last := segment.FirstIndex, segment.LastIndex
+	data := result.encode(first, last)
+	if err := f.writeFile(f.formatName(first, last, filterSuffix), requests.encode()); err != nil {
+		return data, err
+	}
+	return data, f.writeFile(f.formatName(first, last, rollupSuffix), data)
+}
+
+func (f *summaryFiles) writeFile(name string, data []byte) error {
+	if err := wal.CreateSubdirectory(filepath.Join(f.paths[0], summariesDirectory)); err != nil {
+		return err
+	}
+	return atomicfile.WriteWithDirectoryOwner(filepath.Join(f.paths[0], name), data, 0o600)
+}
+
+// listNames returns the files of the first directory, as formatName names them.
+func (f *summaryFiles) listNames() (map[string]bool, error) {
+	children, err := os.ReadDir(filepath.Join(f.paths[0], summariesDirectory))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	names := map[string]bool{}
+	for _, child := range children {
+		names[filepath.Join(summariesDirectory, child.Name())] = true
+	}
+	return names, nil
+}
+
+func parseSummaryName(name string) (firstIndex, lastIndex uint64, err error) {
+	_, err = fmt.Sscanf(filepath.Base(name), "%d-%d-", &firstIndex, &lastIndex)
+	return firstIndex, lastIndex, err
+}
+
+// appendSegments extends total by the rollups of segments.
+func appendSegments(ctx context.Context, total *rollup, group uint32, segments []Segment) error {
+	for part, err := range readParts(ctx, group, segments, &selectAll, selectAll.canUseRollup, getParallelism()) {
+		if err != nil {
+			return err
+		}
+		total.appendRollup(part.rollup, &selectAll)
+	}
+	return nil
+}
+
+// buildMissing stores the missing summaries of segments and of complete blocks. It passes each step to runStep.
+func (f *summaryFiles) buildMissing(ctx context.Context, runStep func(step func() error) error) error {
+	names, err := f.listNames()
+	if err != nil {
+		return err
+	}
+	segments := f.listSegments()
+	for shift := minBlockShift - blockShiftStep; shift <= maxBlockShift; shift += blockShiftStep {
+		for block := range splitBlocks(segments, shift) {
+			first, last := block[0].FirstIndex, block[len(block)-1].LastIndex
+			name := f.formatName(first, last, rollupSuffix)
+			if names[name] || first>>shift == (last+1)>>shift {
+				continue
+			}
+			names[name] = true
+			err := runStep(func() error {
+				if len(block) == 1 {
+					_, err := f.buildSegment(f.findSegment(last))
+					return err
+				}
+				total := newRollup()
+				if err := appendSegments(ctx, total, f.group, block); err != nil {
+					return err
+				}
+				return f.writeFile(name, total.encode(first, last))
+			})
+			// A damaged segment must not block the later ones. Its readers and Verify report it.
+			if err = errors.Join(err, ctx.Err()); err != nil && !errors.Is(err, wal.ErrCorrupt) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// BuildSummaries stores the missing summaries of a shard in a data directory or an archive.
+// It passes the work on each file to runStep, which can limit its rate.
+func BuildSummaries(ctx context.Context, directory string, group uint32, runStep func(step func() error) error) error {
+	path := filepath.Join(directory, protocol.GetGroupName(group))
+	var reader *wal.Reader
+	if err := runStep(func() (err error) {
+		reader, err = wal.OpenSealedReader(path)
+		return err
+	}); err != nil {
+		return err
+	}
+	return newSummaryFiles(reader, path).buildMissing(ctx, runStep)
+}
+
+// savePrunedRollup replaces the summaries of the entries that a replica at path has pruned with one rollup of all
+// of them. It saves none if neither the previous one nor archive reaches back to index 1.
+func savePrunedRollup(ctx context.Context, path string, before, after *wal.Reader, archive *summaryFiles) error {
+	files := newSummaryFiles(after, path)
+	names, err := files.listNames()
+	if err != nil {
+		return err
+	}
+	firstIndex := before.Start.Index + 1
+	total := decodeRollup(newSummaryFiles(before, path).ReadRollup(ctx, 1, firstIndex-1), 1, firstIndex-1)
+	if total == nil {
+		total, firstIndex = newRollup(), 1
+	}
+	name, segments := files.formatName(1, after.Start.Index, rollupSuffix), archive.listSegments()
+	segments = segments[findSegment(segments, firstIndex):findSegment(segments, after.Start.Index+1)]
+	if len(segments) > 0 && segments[0].FirstIndex == firstIndex &&
+		archive.formatName(1, after.Start.Index, rollupSuffix) == name {
+		if err := appendSegments(ctx, total, files.group, segments); err != nil {
+			return err
+		}
+		if err := files.writeFile(name, total.encode(1, after.Start.Index)); err != nil && !wal.IsDiskFull(err) {
+			return err
+		}
+	}
+	for obsolete := range names {
+		first, _, err := parseSummaryName(obsolete)
+		if err == nil && first <= after.Start.Index && obsolete != name {
+			if err := os.Remove(filepath.Join(path, obsolete)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// verify recomputes the summaries whose segments are all listed, and fails if an intact file has other content.
+func (f *summaryFiles) verify(ctx context.Context) error {
+	lastIndexes := map[uint64][]uint64{} // of the stored ranges, by first index
+	for _, path := range f.paths {
+		names, err := (&summaryFiles{paths: []string{path}}).listNames()
+		if err != nil {
+			return err
+		}
+		for name := range names {
+			if first, last, err := parseSummaryName(name); err == nil && !slices.Contains(lastIndexes[first], last) {
+				lastIndexes[first] = append(lastIndexes[first], last)
+			}
+		}
+	}
+	totals := map[[2]uint64]*rollup{}
+	for position := range f.sealed {
+		segment := &f.sealed[position]
+		for _, last := range lastIndexes[segment.FirstIndex] {
+			totals[[2]uint64{segment.FirstIndex, last}] = newRollup()
+		}
+		if len(totals) == 0 {
+			continue
+		}
+		result, requests, err := f.summarizeSegment(segment)
+		if errors.Is(err, fs.ErrNotExist) { // It was pruned meanwhile.
+			clear(totals)
+			continue
+		} else if err = errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+		err = f.compareFile(f.formatName(segment.FirstIndex, segment.LastIndex, filterSuffix), requests.encode(),
+			isFilterIntact)
+		for bounds, total := range totals {
+			total.appendRollup(result, &selectAll)
+			if first, last := bounds[0], bounds[1]; last <= segment.LastIndex {
+				delete(totals, bounds)
+				err = errors.Join(err, f.compareFile(f.formatName(first, last, rollupSuffix), total.encode(first, last),
+					func(data []byte) bool { return decodeRollup(data, first, last) != nil }))
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// compareFile ignores a file that is missing or not intact, as readers do.
+func (f *summaryFiles) compareFile(name string, expected []byte, isIntact func([]byte) bool) error {
+	for _, path := range f.paths {
+		path = filepath.Join(path, name)
+		if data, err := os.ReadFile(path); err == nil && !bytes.Equal(data, expected) && isIntact(data) {
+			return fmt.Errorf("%s differs from the summary of its segments: delete it", path)
+		}
+	}
+	return nil
+}
