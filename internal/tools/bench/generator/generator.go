@@ -27,10 +27,6 @@ import (
 )
 
 const (
-	// A tick is the resolution of the schedule, in microseconds. A generator that reaches busyRate requests a second
-	// has busyTick, which saves a sixth of its CPU time.
-	lightTick, busyTick = 500, 1000
-	busyRate            = 5000
 	// maxSendsPerPoll bounds a run of sends, so that a burst does not delay the reading of responses.
 	maxSendsPerPoll = 128
 	sweepInterval   = history.Second / 4
@@ -159,10 +155,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	); err != nil {
 		return err
 	}
-	g.tick = lightTick
-	if slices.ContainsFunc(g.schedule.PhaseRates, func(rate float64) bool { return rate >= busyRate }) {
-		g.tick = busyTick
-	}
+	g.tick = chooseTick(slices.Max(g.schedule.PhaseRates))
 	if late := g.getTime() - config.Run.Start; late > 0 {
 		return fmt.Errorf("the run's start time passed %s ago", time.Duration(late)*time.Microsecond)
 	}
@@ -182,6 +175,18 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	g.closeExpired(math.MaxInt64)
 	return errors.Join(err, g.attempts.Close(err == nil))
+}
+
+// chooseTick returns the resolution of the schedule, in microseconds, for a peak of rate requests a second.
+// Each doubling saves a tenth of the CPU time.
+func chooseTick(rate float64) int64 {
+	switch {
+	case rate >= 20_000:
+		return 2000
+	case rate >= 5000:
+		return 1000
+	}
+	return 500
 }
 
 func (g *generator) getTime() int64 {
