@@ -19,7 +19,7 @@ The client derives each step from the status, and uses the existing operations f
 ## Results
 
 Nine guards and three shards on three cores, 900 requests/s of 35 tenants, with token floors: two shards were removed by commands that were killed 24 times, and a shard's and the control leader were killed too.
-The checker was told of no fault, and passed P1 to P7, with 0 of 600 tenant-seconds missed. That was one run.
+The checker was told of no fault, and passed P1 to P7, with 0 of 600 tenant-seconds missed. A second run passed too, with 600 workers in cells and 39 kills of the command.
 
 ## Cost
 
