@@ -162,14 +162,32 @@ func (c *checker) checkNotFound(answered *attempt) {
 }
 
 // checkUsage checks a tenant's bill, which is read after the last ticket has closed.
+// It must be that of some instant during the request, since a credit can commit meanwhile.
 func (c *checker) checkUsage(answered *attempt) {
-	expected, actual := map[billKey]protocol.Usage{}, map[billKey]protocol.Usage{}
+	actual := map[billKey]protocol.Usage{}
+	for _, row := range answered.Usage {
+		actual[billKey{row.Model, row.Class}] = row.Usage
+	}
+	for _, logged := range c.listDecisions() {
+		if logged.creditedAt > answered.submittedAt && logged.creditedAt <= answered.finishedAt &&
+			maps.Equal(actual, c.sumUsage(answered.request.tenant, logged.creditedAt)) {
+			return
+		}
+	}
+	if expected := c.sumUsage(answered.request.tenant, answered.submittedAt); !maps.Equal(actual, expected) {
+		c.fail(P6, "%v gets the usage %+v, expected %+v", answered, actual, expected)
+	}
+}
+
+// sumUsage returns a tenant's bill with the credits up to time now.
+func (c *checker) sumUsage(tenant protocol.TenantID, now time.Duration) map[billKey]protocol.Usage {
+	expected := map[billKey]protocol.Usage{}
 	for _, logged := range c.listDecisions() {
 		key := billKey{logged.billedModel, logged.class}
 		usage := expected[key]
 		switch {
-		case logged.tenant != answered.request.tenant:
-		case logged.creditedAt != 0 && logged.creditedAt <= answered.finishedAt:
+		case logged.tenant != tenant:
+		case logged.creditedAt != 0 && logged.creditedAt <= now:
 			usage.CreditedRequests++
 		case logged.outcome.Billed:
 			usage.Requests++
@@ -181,12 +199,7 @@ func (c *checker) checkUsage(answered *attempt) {
 			expected[key] = usage
 		}
 	}
-	for _, row := range answered.Usage {
-		actual[billKey{row.Model, row.Class}] = row.Usage
-	}
-	if !maps.Equal(actual, expected) {
-		c.fail(P6, "%v gets the usage %+v, expected %+v", answered, actual, expected)
-	}
+	return expected
 }
 
 func (c *checker) checkTickets() {
