@@ -9,6 +9,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,9 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/requestid/archive"
 )
+
+// minOverlapCores leave a core for the scheduler beside a leader's other stages and its I/O.
+const minOverlapCores = 4
 
 // shardHost is a shard's replication.StateMachine.
 type shardHost struct {
@@ -72,7 +76,11 @@ func newShardHost(node *Node, id protocol.ShardID) (*shardHost, error) {
 	)
 	stateConfig := shardhost.Config{
 		NewLeaderConfig: func() shard.Config {
-			return shard.Config{Seed: rand.Uint64(), GenerationSize: config.GenerationSize, Watchdog: &host.watchdog}
+			result := shard.Config{Seed: rand.Uint64(), GenerationSize: config.GenerationSize, Watchdog: &host.watchdog}
+			if runtime.GOMAXPROCS(0) >= minOverlapCores {
+				result.OverlapItems = shard.DefaultOverlapItems
+			}
+			return result
 		},
 		GetCatalog:     node.GetCatalog,
 		StandbyTickets: shardhost.DefaultStandbyTickets,

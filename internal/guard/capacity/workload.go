@@ -196,6 +196,9 @@ func newWorkload(size shape, watchdog *shard.Watchdog) *workload {
 		payloads: make([][]byte, size.gatewayCount), committed: ledger.New(),
 	}
 	config := shard.Config{GenerationSize: shard.DefaultGenerationSize, Watchdog: watchdog}
+	if watchdog != nil {
+		config.OverlapItems = shard.DefaultOverlapItems
+	}
 	w.leader = shard.NewLeader(config, w.committed.Clone())
 	w.gateways, w.batch = size.newGateways()
 	w.counts.Reset(w.committed)

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -46,6 +47,8 @@ type Batch struct {
 	attempts []keyedAttempt
 	reports  []*protocol.Report
 	offsets  []itemOffset
+	// attemptKeys has the keys of attempts.
+	attemptKeys keyFilter
 }
 
 type keyedAttempt struct {
@@ -53,6 +56,27 @@ type keyedAttempt struct {
 	key      protocol.RequestKey
 	lookup   int32 // its position in Archived, or noLookup
 	proposal int32 // its position in Features and Proposals, or noProposal
+	// isRepeated says that an earlier attempt of the batch may have its key.
+	isRepeated bool
+}
+
+// keyFilter is a Bloom filter with three bits in one word. With 1,000 keys, 1 of 1,500 others seems to be in it.
+type keyFilter [2048]uint64
+
+func (f *keyFilter) findBits(key *protocol.RequestKey) (word *uint64, mask uint64) {
+	// The hash needs no seed, since a collision costs no more than a repeated key.
+	hash := (binary.LittleEndian.Uint64(key[:]) ^ binary.LittleEndian.Uint64(key[8:])) * 0x9e3779b97f4a7c15
+	return &f[hash>>53], 1<<(hash>>47&63) | 1<<(hash>>41&63) | 1<<(hash>>35&63)
+}
+
+func (f *keyFilter) mayContain(key *protocol.RequestKey) bool {
+	word, mask := f.findBits(key)
+	return *word&mask == mask
+}
+
+func (f *keyFilter) add(key *protocol.RequestKey) {
+	word, mask := f.findBits(key)
+	*word |= mask
 }
 
 const noLookup, noProposal = -1, -1
@@ -75,6 +99,10 @@ func (b *Batch) Prepare(current *catalog.Catalog) {
 	b.Features = b.Features[:0]
 	b.Keys = b.Keys[:0]
 	b.EmbeddedWindows = b.EmbeddedWindows[:0]
+	for index := range b.attempts {
+		word, _ := b.attemptKeys.findBits(&b.attempts[index].key)
+		*word = 0
+	}
 	b.attempts = b.attempts[:0]
 	b.reports = b.reports[:0]
 	b.offsets = append(b.offsets[:0], itemOffset{})
@@ -99,6 +127,8 @@ func (b *Batch) Prepare(current *catalog.Catalog) {
 				lookup:   noLookup,
 				proposal: noProposal,
 			}
+			keyed.isRepeated = b.attemptKeys.mayContain(&keyed.key)
+			b.attemptKeys.add(&keyed.key)
 			if b.needsLookup(attempt) {
 				keyed.lookup = int32(len(b.Keys))
 				addLookup(keyed.key, requestid.GetAttemptWindow(attempt))

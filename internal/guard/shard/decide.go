@@ -33,6 +33,25 @@ type decider struct {
 	restorer   *restorer
 	redirector *redirector
 	settler    *settler
+
+	overlap
+}
+
+// newRequest is an attempt that admission has classified.
+type newRequest struct {
+	from     *session
+	attempt  *protocol.Attempt
+	proposal *protocol.Proposal
+	admission.Result
+	limit protocol.ReachedLimit
+	// decision is set once it is logged, and ticket if that admits it.
+	decision *record.Decision
+	ticket   *ticket
+}
+
+func (r *newRequest) describeSubmission(next *submission) {
+	next.attempt, next.proposal, next.contract = r.attempt, r.proposal, r.FloorStatus.Contract
+	next.gateway, next.class, next.conforming = r.from.reply.Gateway, r.Class, r.Conforming
 }
 
 // findDecided returns an earlier session's decision on an attempt, or nil. gateway may be nil.
@@ -66,13 +85,24 @@ func isRequestIDTaken(prior admission.Prior) bool {
 	return prior.Open != nil || prior.Closed != nil && prior.Closed.IsTaken()
 }
 
+// findPrior returns a request ID's history. If that has an open ticket, or the step may have had the ID before, it
+// first completes the pending requests.
+func (d *decider) findPrior(key protocol.RequestKey, archived *requestid.Entry, isRepeated bool) admission.Prior {
+	prior := d.admitter.FindPrior(key, archived)
+	if d.scheduler.isOverlapping && (isRepeated || prior.Open != nil) {
+		d.drainBlocks()
+		prior = d.admitter.FindPrior(key, archived)
+	}
+	return prior
+}
+
 // handleAttempt answers batch.attempts[index].
 func (d *decider) handleAttempt(from *session, batch *Batch, index int) {
 	keyed, archived := &batch.attempts[index], &noEntry
 	if keyed.lookup != noLookup {
 		archived = &batch.Archived[keyed.lookup]
 	}
-	attempt, prior := keyed.Attempt, d.admitter.FindPrior(keyed.key, archived)
+	attempt, prior := keyed.Attempt, d.findPrior(keyed.key, archived, keyed.isRepeated)
 	gateway := d.ledger.FindGateway(from.reply.Gateway)
 	if decided := findDecided(gateway, attempt); decided != nil {
 		d.countUnscheduled(batch, index)
@@ -92,7 +122,7 @@ func (d *decider) handleAttempt(from *session, batch *Batch, index int) {
 	case result.IsRedirected:
 		d.redirector.redirectAttempt(from, attempt, result.NextOwner)
 	case !result.Duplicate:
-		d.decideNewRequest(from, attempt, batch.getProposal(index), &result)
+		d.decideNewRequest(&newRequest{from: from, attempt: attempt, proposal: batch.getProposal(index), Result: result})
 	case prior.Open != nil:
 		d.holds.holdTicket(from, attempt.Handle, d.tickets.get(prior.Index))
 	default:
@@ -126,81 +156,113 @@ func (d *decider) repeatDecision(
 	describeRefusal(d.sessions.addUpdate(to, attempt.Handle), attempt, decided.ID, decided.Cause)
 }
 
-// decideNewRequest logs the decision on a request that admission has classified, and answers it.
+// decideNewRequest logs the decision on a request, and answers it, at once or when its block is complete.
 // The scheduler decides on a best-effort request. It sees an assured one only after the ledger has its ticket.
-func (d *decider) decideNewRequest(
-	from *session,
-	attempt *protocol.Attempt,
-	proposal *protocol.Proposal,
-	result *admission.Result,
-) {
+func (d *decider) decideNewRequest(request *newRequest) {
+	attempt := request.attempt
+	isCutOff := request.from.isCutOff(attempt.Model, d.step.elapsed)
+	isDeferred := d.scheduler.isOverlapping && !isCutOff && request.canDefer()
+	if !isDeferred {
+		d.drainBlocks() // No pending request changes a floor, so this one's status stays.
+	}
+	unscheduled := dispatch.SubmitResult{ShedFor: shedInterval}
+	if request.proposal.Admit {
+		unscheduled.Override = protocol.OverrideNoCapacity
+	}
+	isScheduled := request.Cause == protocol.CodeNone && !isCutOff
+	if request.Cause == protocol.CodeNone && request.Class == protocol.Assured {
+		if !d.logDecision(request, protocol.OverrideFallback) { // in case the scheduler fails
+			return
+		}
+	} else if request.Cause == protocol.CodeNone {
+		if request.limit = d.findReachedLimit(attempt); request.limit.Kind != protocol.LimitNone {
+			request.Cause, unscheduled.Override = protocol.CodeRateLimited, protocol.OverrideRateLimit
+		}
+		isScheduled = isScheduled && request.Cause == protocol.CodeNone && d.admitsBestEffort(attempt.Model)
+	}
+	switch {
+	case !isScheduled:
+		if request.FloorStatus.IsRejected() {
+			unscheduled = dispatch.SubmitResult{Override: protocol.OverrideClass} // The tenant's flex requests are not shed.
+		}
+		d.answerRequest(request, nil, &unscheduled)
+	case isDeferred:
+		d.deferRequest(request)
+	default:
+		var submitted submission
+		request.describeSubmission(&submitted)
+		scheduler := d.scheduler
+		scheduler.call(func(Scheduler, protocol.Time) {
+			scheduler.prepareJob(&submitted)
+			scheduler.submitJob(&submitted)
+		})
+		d.completeRequest(request, &submitted)
+	}
+}
+
+func (d *decider) completeRequest(request *newRequest, submitted *submission) {
+	checkSubmitResult(request.Class, &submitted.result)
+	d.answerRequest(request, submitted.job, &submitted.result)
+}
+
+// logDecision reports whether the ledger accepts the decision. Otherwise it answers that the request is undecided.
+func (d *decider) logDecision(request *newRequest, scheduling protocol.Override) bool {
 	decision := appendZero(&d.log.decisions)
 	decision.ID = d.ledger.LastDecision + 1
-	decision.Attempt = *attempt
-	decision.Proposal = *proposal
-	decision.Cause = result.Cause
-	decision.Class = result.Class
-	decision.Conforming = result.Conforming
-
-	var job *dispatch.Job
-	isCutOff := from.isCutOff(attempt.Model, d.step.elapsed)
-	scheduled := dispatch.SubmitResult{ShedFor: shedInterval}
-	if proposal.Admit {
-		scheduled.Override = protocol.OverrideNoCapacity
-	}
-	var limit protocol.ReachedLimit
-	if result.Cause == protocol.CodeNone && result.Class == protocol.BestEffort {
-		limit = d.findReachedLimit(attempt)
-	}
-	if limit.Kind != protocol.LimitNone {
-		decision.Cause, scheduled.Override = protocol.CodeRateLimited, protocol.OverrideRateLimit
-	} else if result.Cause == protocol.CodeNone && result.Class == protocol.BestEffort {
-		if d.admitsBestEffort(attempt.Model) && !isCutOff {
-			job, scheduled = d.submitJob(from, decision, result.FloorStatus.Contract)
-		}
-		if job == nil {
-			decision.Cause = protocol.CodeOverloaded
-		}
-	}
-	if result.FloorStatus.IsRejected() {
-		scheduled = dispatch.SubmitResult{Override: protocol.OverrideClass} // The tenant's flex requests are not shed.
-	}
-	decision.Override = getOverride(decision, scheduled.Override)
+	decision.Attempt = *request.attempt
+	decision.Proposal = *request.proposal
+	decision.Cause = request.Cause
+	decision.Class = request.Class
+	decision.Conforming = request.Conforming
+	decision.Override = getOverride(decision, scheduling)
 
 	index := d.ledger.GetNextTicketIndex()
-	d.log.selectGateway(from)
+	d.log.selectGateway(request.from)
 	if err := d.log.tryAppend(decision); err != nil {
 		d.log.voided = append(d.log.voided, err)
-		if job != nil {
-			d.scheduler.deferFinish(job, &protocol.Outcome{Cause: protocol.CodeGuardUnavailable, NeverStarted: true})
+		d.sessions.addUpdate(request.from, request.attempt.Handle).State = protocol.StateUndecided
+		return false
+	}
+	request.decision = decision
+	if decision.Cause == protocol.CodeNone {
+		request.ticket = d.tickets.reset(index, request.attempt.Model, d.step.elapsed)
+	}
+	return true
+}
+
+// answerRequest logs what remains to be logged. job is nil unless the scheduler has admitted the request.
+func (d *decider) answerRequest(request *newRequest, job *dispatch.Job, scheduled *dispatch.SubmitResult) {
+	from, attempt := request.from, request.attempt
+	if assured := request.decision; assured != nil {
+		assured.Override = getOverride(assured, scheduled.Override) // The ledger does not read it.
+		assured.OutsideShare = scheduled.OutsideShare               // Nor this.
+	} else {
+		if request.Cause == protocol.CodeNone && job == nil {
+			request.Cause = protocol.CodeOverloaded
 		}
-		d.sessions.addUpdate(from, attempt.Handle).State = protocol.StateUndecided
-		return
+		if !d.logDecision(request, scheduled.Override) {
+			if job != nil {
+				d.scheduler.deferFinish(job, &protocol.Outcome{Cause: protocol.CodeGuardUnavailable, NeverStarted: true})
+			}
+			return
+		}
 	}
 
 	update := d.sessions.addUpdate(from, attempt.Handle)
-	isFloorFull := d.describeFloor(update, attempt, &result.FloorStatus)
-	if decision.Cause != protocol.CodeNone {
-		describeRefusal(update, attempt, decision.ID, decision.Cause)
+	isFloorFull := d.describeFloor(update, attempt, &request.FloorStatus)
+	if request.Cause != protocol.CodeNone {
+		describeRefusal(update, attempt, request.decision.ID, request.Cause)
 		update.PlansVersion = d.ledger.PlansVersion
-		if decision.Cause.IsForExcess() {
-			update.ShedFor, update.FloorFull, update.Limit = scheduled.ShedFor, isFloorFull, limit
+		if request.Cause.IsForExcess() {
+			update.ShedFor, update.FloorFull, update.Limit = scheduled.ShedFor, isFloorFull, request.limit
 		}
 		return
 	}
-	if decision.Class == protocol.Assured {
-		decision.Override = getOverride(decision, protocol.OverrideFallback) // in case the scheduler fails
-		if !isCutOff {
-			job, scheduled = d.submitJob(from, decision, result.FloorStatus.Contract)
-		}
-		decision.Override = getOverride(decision, scheduled.Override) // The ledger does not read it.
-		decision.OutsideShare = scheduled.OutsideShare                // Nor this.
-		update.Conforming = decision.Conforming
-	}
-	admitted := d.tickets.reset(index, attempt.Model, d.step.elapsed)
+	update.Conforming = request.Conforming
+	admitted := request.ticket
 	admitted.job = job
 	switch {
-	case isCutOff:
+	case job == nil: // Its gateway is cut off.
 		d.restorer.restoreJob(admitted) // The sweep enqueues it.
 	case scheduled.Placement.Worker != 0:
 		d.assigner.assignTicket(admitted, &scheduled.Placement)
@@ -225,32 +287,6 @@ func (d *decider) describeFloor(update *protocol.Update, attempt *protocol.Attem
 	update.FloorRemaining /= catalog.TokenWeightScale
 	mayGetRefund := attempt.Arrival.Window() > d.ledger.Time.Window()
 	return status.Entitlement == ledger.AboveFloor && !mayGetRefund
-}
-
-// submitJob offers a new request to the scheduler. The job is nil if the scheduler refuses it.
-func (d *decider) submitJob(
-	from *session,
-	decision *record.Decision,
-	contract *catalog.Contract,
-) (job *dispatch.Job, result dispatch.SubmitResult) {
-	attempt := &decision.Attempt
-	job = d.scheduler.allocateJob()
-	job.Gateway = from.reply.Gateway
-	job.Features = newFeatures(attempt.Tenant, attempt.Model, attempt.Size, attempt.Stream, contract)
-	job.MaxInputTokens = attempt.MaxInputTokens
-	job.IsBatch = attempt.IsBatch
-	job.Prefixes = attempt.Prefixes
-	job.Class = decision.Class
-	job.Conforming = decision.Conforming
-	job.Arrival = attempt.Arrival
-	job.Proposal = decision.Proposal
-	d.scheduler.call(func(scheduler Scheduler, now protocol.Time) { result = scheduler.Submit(now, job) })
-	checkSubmitResult(decision.Class, &result)
-	if !result.Admitted {
-		d.scheduler.freeJob(job)
-		return nil, result
-	}
-	return job, result
 }
 
 func (d *decider) admitsBestEffort(id protocol.ModelID) bool {

@@ -41,6 +41,8 @@ type Config struct {
 	NewScheduler func() Scheduler
 	// Watchdog ends a step whose scheduler hangs. Without one, the leader uses no goroutine and no clock.
 	Watchdog *Watchdog
+	// OverlapItems, unless 0, is the count of attempts and outcomes from which a step's scheduling overlaps the rest.
+	OverlapItems int
 }
 
 // Leader is the working state of one leadership. It orders the work of a step, which its components do.
@@ -212,11 +214,17 @@ func (l *Leader) runStep(input *Input) {
 
 	l.sessions.expireSessions(l.step.elapsed)
 	l.reviewer.sweepTickets(elapsedStep)
+	itemCount := len(input.StopReplies) + len(input.Batch.attempts) + len(input.Batch.reports)
+	if l.config.OverlapItems > 0 && itemCount >= l.config.OverlapItems {
+		l.decider.beginOverlap(l.config.Watchdog != nil)
+	}
 	for index, reply := range input.StopReplies {
 		prefetchOutcomes(&l.prefetcher, input.StopReplies[index:], getStopReplyTicket)
 		l.reports.handleStopReply(reply)
+		l.decider.advanceBlocks()
 	}
 	l.handleBatch(input.Batch, hasLease)
+	l.decider.endOverlap()
 	l.reviewer.reviewPendingTickets()
 	l.settler.sweepTickets(elapsedStep)
 	l.endStep()

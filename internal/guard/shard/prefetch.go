@@ -73,7 +73,9 @@ func prefetchOutcomes[T any](p *prefetcher, later []*T, getTicket func(*T) proto
 	if len(later) > 4 {
 		if index, found := p.ledger.FindTicketIndex(getTicket(later[4])); found {
 			p.ledger.PrefetchOutcome(index)
-			prefetch.Value(p.tickets.get(index).job)
+			if !p.scheduler.isOverlapping { // Otherwise another core reads it.
+				prefetch.Value(p.tickets.get(index).job)
+			}
 		}
 	}
 }
@@ -104,6 +106,10 @@ func (p *prefetcher) prefetchAdmissions(batch *Batch, start, end int) {
 		prefetch.Value(p.tickets.get(index))
 	}
 	features, proposals := batch.Features[start:end], batch.Proposals[start:end]
+	if p.scheduler.isOverlapping { // Each block does the rest.
+		prefetch.Slice(proposals)
+		return
+	}
 	prefetch.Slice(features)
 	for index := range proposals {
 		p.workers.prefetchState(proposals[index].Workers[0])

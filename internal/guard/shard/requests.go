@@ -17,6 +17,9 @@ func (l *Leader) handleBatch(batch *Batch, hasLease bool) {
 			}
 			continue
 		}
+		if request.Sequence == 0 || len(request.Watches)+len(request.Releases) > 0 {
+			l.decider.drainBlocks() // These concern a session's holds.
+		}
 		from := l.sessions.acceptRequest(request, isUsable && l.shiftArrivals(request), l.step.elapsed)
 		if from != nil {
 			l.handleRequest(from, batch, index)
@@ -42,13 +45,18 @@ func (l *Leader) handleRequest(from *session, batch *Batch, index int) {
 	for _, release := range request.Releases {
 		l.holds.handleRelease(from, release)
 	}
-	l.assigner.assignQueuedTickets()
+	if !l.scheduler.isOverlapping { // Each block does this.
+		l.assigner.assignQueuedTickets()
+	}
+	l.decider.advanceBlocks()
 	for index := range request.Attempts {
 		l.prefetcher.prefetchAttempts(batch.attempts[offset.attempt+index:])
 		l.decider.handleAttempt(from, batch, offset.attempt+index)
+		l.decider.advanceBlocks()
 	}
 	for index, query := range request.Queries {
-		l.queries.handleQuery(from, query, l.admitter.FindPrior(query.Key, &archived[len(request.Watches)+index]))
+		prior := l.decider.findPrior(query.Key, &archived[len(request.Watches)+index], batch.attemptKeys.mayContain(&query.Key))
+		l.queries.handleQuery(from, query, prior)
 	}
 	l.logCounts(from, request.Counts)
 	from.synchronized = request.Synchronized

@@ -40,10 +40,15 @@ type Scheduler interface {
 // abandon it during a call.
 type isolatedScheduler struct {
 	scheduler Scheduler
-	state     callState
 	now       protocol.Time // of the current step
 	freeJobs  []*dispatch.Job
-	finished  []finishedJob // wait for the next call
+
+	queue blockQueue // It also separates the cache lines that a block changes from those below.
+
+	state    callState
+	finished []finishedJob // wait for the next call or block
+	// isOverlapping is set between beginOverlap and endOverlap. Finished jobs then wait for a block.
+	isOverlapping bool
 }
 
 type finishedJob struct {
@@ -51,12 +56,14 @@ type finishedJob struct {
 	outcome protocol.Outcome
 }
 
-// call is the only way to the scheduler and to the jobs that it has. use must change nothing
+// call and a block are the only ways to the scheduler and to the jobs that it has. use must change nothing
 // but those and its caller's local variables, because it may outlive the step.
 func (s *isolatedScheduler) call(use func(scheduler Scheduler, now protocol.Time)) {
 	callNumber := s.state.enter()
+	s.waitForBlocks(s.queue.publishedCount.Load())
 	if len(s.finished) > 0 {
-		s.finishJobs()
+		s.finishJobs(s.finished)
+		s.finished = s.finished[:0]
 	}
 	use(s.scheduler, s.now)
 	s.state.exit(callNumber)
@@ -65,24 +72,23 @@ func (s *isolatedScheduler) call(use func(scheduler Scheduler, now protocol.Time
 // deferFinish ends a job before the next call, and then frees it.
 func (s *isolatedScheduler) deferFinish(job *dispatch.Job, outcome *protocol.Outcome) {
 	s.finished = append(s.finished, finishedJob{job, *outcome})
-	if len(s.finished) == maxFinishedJobs {
+	if len(s.finished) >= maxFinishedJobs && !s.isOverlapping {
 		s.call(func(Scheduler, protocol.Time) {})
 	}
 }
 
-func (s *isolatedScheduler) finishJobs() {
-	for index := range s.finished {
-		s.finished[index].job.PrefetchFinish()
+func (s *isolatedScheduler) finishJobs(finished []finishedJob) {
+	for index := range finished {
+		finished[index].job.PrefetchFinish()
 	}
-	for index := range s.finished {
-		next := &s.finished[index]
+	for index := range finished {
+		next := &finished[index]
 		s.scheduler.Finish(s.now, next.job, &next.outcome)
 		s.freeJob(next.job)
 	}
-	s.finished = s.finished[:0]
 }
 
-// allocateJob returns a zeroed job.
+// allocateJob returns a zeroed job. No block may be running on another goroutine.
 func (s *isolatedScheduler) allocateJob() *dispatch.Job {
 	if len(s.freeJobs) == 0 {
 		s.freeJobs = appendJobBlock(s.freeJobs)
