@@ -111,9 +111,23 @@ func (r *holderReviewer) announceIfUnheld(open *ticket) {
 		return
 	}
 	open.announceAt = r.step.elapsed + stopInterval
-	for _, to := range r.sessions.ordered {
-		if len(to.reply.UnheldKeys) < maxUnheldKeys {
-			to.reply.UnheldKeys = append(to.reply.UnheldKeys, r.tickets.getState(open).Key)
+	r.sessions.unheldKeys = append(r.sessions.unheldKeys, r.tickets.getState(open).Key)
+}
+
+// distributeUnheldKeys adds the step's keys to each session's next reply. The replies share them where they can: a
+// stalled gateway can have thousands of queued tickets, and a copy for each session took half of a leader's time.
+func (t *sessionTable) distributeUnheldKeys() {
+	if len(t.unheldKeys) == 0 {
+		return
+	}
+	for _, to := range t.ordered {
+		keys := &to.reply.UnheldKeys
+		added := slices.Clip(t.unheldKeys[:min(len(t.unheldKeys), maxUnheldKeys-len(*keys))])
+		if len(*keys) == 0 {
+			*keys = added
+		} else {
+			*keys = append(*keys, added...)
 		}
 	}
+	t.unheldKeys = nil
 }

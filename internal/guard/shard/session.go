@@ -32,6 +32,8 @@ type sessionTable struct {
 	byGateway map[protocol.Incarnation]*session
 	ordered   []*session // by creation, since the order of a map is random
 	dirty     []*session // need a reply in this step
+	// unheldKeys are those of this step, for every session.
+	unheldKeys []protocol.RequestKey
 	// expiredReceivedAt has the lastReceivedAt of recently expired sessions.
 	expiredReceivedAt map[protocol.Incarnation]time.Duration
 	barrier           uint64 // see protocol.ShardReply.Barrier
@@ -96,6 +98,7 @@ func (t *sessionTable) addUpdate(to *session, handle uint64) *protocol.Update {
 
 // flushReplies adds the step's replies to the draft.
 func (t *sessionTable) flushReplies(elapsed time.Duration) {
+	t.distributeUnheldKeys()
 	t.updateWeights(elapsed)
 	t.issuer.updateCredits(elapsed, t.ordered)
 	fanIn := t.getFanIn()
