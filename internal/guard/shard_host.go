@@ -25,7 +25,7 @@ import (
 )
 
 // minOverlapCores leave a core for the scheduler beside a leader's other stages and its I/O.
-const minOverlapCores = 4
+const minOverlapCores = 6
 
 // shardHost is a shard's replication.StateMachine.
 type shardHost struct {
