@@ -67,6 +67,7 @@ func (h *shardHost) restore(from snapshot) {
 
 func (h *shardHost) newLeaderConfig() shard.Config {
 	config := shard.Config{Seed: h.random.Uint64(), GenerationSize: h.GenerationSize}
+	config.OverlapItems = shard.DefaultOverlapItems
 	config.NewScheduler = func() shard.Scheduler {
 		return faultyScheduler{dispatch.New(dispatch.Config{Shard: h.id, Seed: config.Seed}), h}
 	}
