@@ -55,7 +55,8 @@ func (l *Leader) handleRequest(from *session, batch *Batch, index int) {
 		l.decider.advanceBlocks()
 	}
 	for index, query := range request.Queries {
-		prior := l.decider.findPrior(query.Key, &archived[len(request.Watches)+index], batch.attemptKeys.mayContain(&query.Key))
+		isRepeated := batch.attemptKeys.mayContain(&query.Key)
+		prior := l.decider.findPrior(query.Key, &archived[len(request.Watches)+index], isRepeated)
 		l.queries.handleQuery(from, query, prior)
 	}
 	l.logCounts(from, request.Counts)

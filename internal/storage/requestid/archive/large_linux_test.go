@@ -30,7 +30,12 @@ func newNumberedEntry(number int) requestid.Entry {
 
 // timeLookups checks lookupCount lookups of the numbers from first on, in steps of stride, and returns the mean time.
 // The archive must have exactly the numbers below entryCount.
-func timeLookups(b *testing.B, archive *Archive, entryCount, first, stride, lookupCount int, hasTime bool) time.Duration {
+func timeLookups(
+	b *testing.B,
+	archive *Archive,
+	entryCount, first, stride, lookupCount int,
+	hasTime bool,
+) time.Duration {
 	keys, embedded := make([]protocol.RequestKey, largeBatchSize), make([]protocol.Window, largeBatchSize)
 	expected, entries := make([]requestid.Entry, largeBatchSize), make([]requestid.Entry, largeBatchSize)
 	var total time.Duration
@@ -68,9 +73,18 @@ func BenchmarkLargeArchive(b *testing.B) {
 		require.NoError(b, err)
 		status, err := process.NewStatus()
 		require.NoError(b, err)
-		b.Logf("%s: %d IDs in %d runs, %.1f bytes each; RssAnon %d MiB, RssFile %d MiB; new UUIDv7 %v, new UUIDv4 %v, stored %v",
-			label, entryCount, len(archive.store.runs), float64(sumRuns(archive.store.runs).fileBytes)/float64(entryCount),
-			status.RssAnon>>20, status.RssFile>>20, ordered, random, stored)
+		b.Logf(
+			"%s: %d IDs in %d runs, %.1f bytes each; RssAnon %d MiB, RssFile %d MiB; new UUIDv7 %v, new UUIDv4 %v, stored %v",
+			label,
+			entryCount,
+			len(archive.store.runs),
+			float64(sumRuns(archive.store.runs).fileBytes)/float64(entryCount),
+			status.RssAnon>>20,
+			status.RssFile>>20,
+			ordered,
+			random,
+			stored,
+		)
 	}
 	for number := 1; number <= *generationCount; number++ {
 		table := requestid.NewTable(largeGenerationSize)
