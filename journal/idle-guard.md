@@ -29,3 +29,5 @@ the 70 ms after which a gateway looks for another route.
 What remains is liveness that the promises' times need. The control group commits every 100 ms, for the leases, and guards ping each other as often. Each gateway gets that catalog, pings three guards every 250 ms, and
 heartbeats every 300 ms. For 200 gateways those are about 10,000 packets a second, or 0.25 cores in all (computed), before the guards' own work. Fewer need an idle state of the gateway's sessions, with longer
 times to notice a partition. That was not built.
+
+A later profile of three idle guards, at 0.048 to 0.056 cores each on a busy machine, had 29% in the Go scheduler, 17% in its monitor thread, 14% in socket calls and 10% in the control log's syncs. The timers are already aligned, so only fewer messages would help.

@@ -105,3 +105,31 @@ The release also had the new guest's first run. A cell is the added p50 / p99, a
 
 The third pair had the most similar steal. In it the leader kill is better, the peak about equal, and the learner faults and the node loss are worse. The failed run had 12% steal in its node loss.
 Not traced: the new build answered `result_expired` 8 to 57 times a run, against 2 to 7, and `result_unavailable` 8 to 13 times.
+
+## With the leader's credit
+
+`corvane-failover.yaml` with phases of 4 s and one fault each, on 32 vCPUs. The longest stall in ms, one run a row.
+
+| Build, steal | No fault | Killed | Paused | Partitioned | Disk stalled | Starved of 70% |
+|---|---|---|---|---|---|---|
+| Before, 4 to 11%, rising through the run | 200 | 200, 399 | 226, 393 | 232 | 310 | 1,307 |
+| With the handover below, 2 to 3% | 174 | 198 | | | | 526 |
+
+| Part of a kill or a pause | ms |
+|---|---|
+| Detection | 20 to 49 for a kill; 60 for a pause, or up to 120 after recent jitter |
+| Election | 2 to 16 |
+| The new leader's state, and the sessions | Under 25: completions resume in the next row of `benchmarks/timeline` |
+| The in-floor backlog | The median is normal 100 to 150 ms after the fault |
+| The best-effort backlog, behind a new credit | 250 to 350 |
+
+**Wrong guess: that the gate or the credit delays assured requests after an election.** The stall is the detection plus the ordinary tail. The 586 ms in [peak-runs.md](peak-runs.md) were not reproduced with a kill alone.
+
+**A starved leader was the exception.** At the peak the shard counts as overloaded, which deferred its handover by 3 s, so it led until one pause outlasted the failure timeout, after 750 ms. A leader that loses a third of its
+time, with a round trip above 70 ms, now hands over at once to a peer that is 1.5 times as fast. It did so after 180 ms. What remains is that time, which a speed averaged over 300 ms needs, and its backlog.
+At a sixteenth of the load the stall is 113 to 206 ms, against 50 to 75 without a fault. So slowness still misses the target of 100 ms more.
+
+**Pauses under 2 s apart** raised the failure timeout to 400 ms. The part above 120 ms now halves in 200 ms instead of 1 s. With pauses of 80 to 380 ms every 800 ms, the longest stall fell from 382 to under 150 ms (simulated), and was 133 ms through
+real clients. The cost: with a random pause of up to 150 ms every 100 ms, there are 11 elections a minute instead of 1; a fixed timeout has 116.
+
+**A starved leader that cannot receive** was excused for each late timer, and so for nearly all of its time. Only two late timers now postpone its resignation.
