@@ -24,7 +24,7 @@ func (l *Leader) updateReservations(change *catalog.Change, leaseLimits []catalo
 // Applied is the result of a committed entry.
 type Applied struct {
 	Catalog *catalog.Catalog
-	// Change is the encoded change that yields Catalog. It is the entry, unless Violation is set.
+	// Change is the encoded change for gateways: the entry, corrected, and without its checkpoint and worker cells.
 	Change []byte
 	// Violation is why the entry's reservations were corrected. It is a bug.
 	Violation error
@@ -38,8 +38,8 @@ func ApplyEntry(current *catalog.Catalog, entry []byte) (Applied, error) {
 	}
 	applied := Applied{Change: entry}
 	applied.Catalog, applied.Violation = reservation.Apply(current, &change)
-	if applied.Violation != nil || change.Checkpoint.TotalBytes > 0 {
-		change.Checkpoint = catalog.CheckpointPart{} // Gateways need none.
+	if applied.Violation != nil || change.Checkpoint.TotalBytes > 0 || len(change.WorkerCells) > 0 {
+		change.Checkpoint, change.WorkerCells = catalog.CheckpointPart{}, nil
 		applied.Change = codec.Append(nil, &change)
 	}
 	return applied, nil
