@@ -66,9 +66,13 @@ func TestSurvivalPermitsOnlyChangesThatEnlargeNoShortfall(t *testing.T) {
 
 func TestSurvivalCoversTokenFloorsThatStartLater(t *testing.T) {
 	c := newZonedCluster(t, "a", "b", "c")
-	for worker := range c.catalog.Workers.All() {
-		worker.CapacityTokens = 1000
-	}
+	require.NoError(t, c.step(func(current *catalog.Catalog, change *catalog.Change) error {
+		change.Workers = current.Workers.ToSlice()
+		for index := range change.Workers {
+			change.Workers[index].CapacityTokens = 1000
+		}
+		return nil
+	}))
 	require.NoError(t, c.step(requireZoneSurvival))
 	check := func(endOffset protocol.Window) error {
 		start := c.now.Window() + 3600

@@ -33,11 +33,22 @@ func Apply(published *catalog.Catalog, change *catalog.Change) (next *catalog.Ca
 	return published.Apply(change), violation
 }
 
-func sumLiveCapacity(current *catalog.Catalog) catalog.ModelRates {
+// sumLiveCapacity adds the changes of the workers to the sums of published, if those were checked.
+func sumLiveCapacity(published, next *catalog.Catalog) catalog.ModelRates {
+	if !published.ChecksReservations {
+		published = new(catalog.Catalog)
+	}
 	capacity := catalog.ModelRates{}
-	for worker := range current.Workers.All() {
-		if worker.CountsAsCapacity() {
-			capacity.Add(worker.ModelID, worker.GetCapacity())
+	for _, model := range published.Models {
+		capacity[model.ID] = model.GetCapacity()
+	}
+	for before, after := range next.Workers.Changes(published.Workers) {
+		if before != nil && before.CountsAsCapacity() {
+			removed := before.GetCapacity() // Negation wraps, and the sum wraps back.
+			capacity.Add(before.ModelID, catalog.Rates{Requests: -removed.Requests, Tokens: -removed.Tokens})
+		}
+		if after != nil && after.CountsAsCapacity() {
+			capacity.Add(after.ModelID, after.GetCapacity())
 		}
 	}
 	return capacity
@@ -55,7 +66,7 @@ func getMinimums(contracts []catalog.Contract, capacity catalog.ModelRates) []ui
 }
 
 func check(published, next *catalog.Catalog) error {
-	capacity := sumLiveCapacity(next)
+	capacity := sumLiveCapacity(published, next)
 	for _, model := range next.Models {
 		if model.GetCapacity() != capacity[model.ID] {
 			return fmt.Errorf("%w: %+v, with %v live", ErrWrongCapacity, model, capacity[model.ID])
@@ -126,7 +137,7 @@ func checkTransfers(published, next *catalog.Catalog, plan *catalog.Plan, capaci
 
 // correct gives each contract its minimum share. If that raises one shard's reservations too early, none rises.
 func correct(published, next *catalog.Catalog, change *catalog.Change) {
-	capacity := sumLiveCapacity(next)
+	capacity := sumLiveCapacity(new(catalog.Catalog), next)
 	plans := slices.Clone(getUsablePlans(next))
 	for index := range plans {
 		plan := &plans[index]

@@ -101,6 +101,7 @@ func (s *Selector[C]) awaitAnswer(now, dialDelay time.Duration) {
 	s.nextDialAt = now + dialDelay
 	s.resendAt = 0
 	s.hasDialed = false
+	s.slowdown -= s.slowdown / slowdownDecayDivisor
 	s.searchFrom = s.nextDialAt + searchDelay
 	s.preferredBudget.refund()
 	s.searchBudget.refund()
@@ -135,6 +136,9 @@ func (s *Selector[C]) BeginDial(now time.Duration) (index int, isDue bool) {
 			s.disconnect(index)
 		}
 	}
+	if s.answeredIndex < 0 && now < s.startDialAt {
+		return 0, false
+	}
 	if len(s.preferred.indexes) > 0 {
 		return s.beginBoundedDial(now)
 	}
@@ -154,6 +158,7 @@ func (s *Selector[C]) beginNextDial(now time.Duration, candidates *rotation, exc
 		candidates.next++
 		if guard := &s.guards[index]; !guard.isConnected && now >= guard.dialingUntil && !slices.Contains(excluded, index) {
 			guard.dialingUntil = now + dialTimeout
+			s.slowStart(now)
 			return index, true
 		}
 	}
@@ -161,8 +166,13 @@ func (s *Selector[C]) beginNextDial(now time.Duration, candidates *rotation, exc
 }
 
 // HandleDialFailure takes the failure of a dial to the guard at index.
-func (s *Selector[C]) HandleDialFailure(index int) {
+func (s *Selector[C]) HandleDialFailure(now time.Duration, index int) {
+	dialedAt := s.guards[index].dialingUntil - dialTimeout
 	s.guards[index].dialingUntil = 0
+	if now-dialedAt > dialInterval { // The guard has not refused it, and may be too busy.
+		return
+	}
+	s.startDialAt, s.startInterval = 0, s.startInterval/2
 	if s.isPreferred(index) {
 		s.preferredBudget.refund()
 	} else {
@@ -172,6 +182,7 @@ func (s *Selector[C]) HandleDialFailure(index int) {
 
 // HandleConnect takes a dialed connection, and reports whether it is kept. If so, the caller sends heartbeats on it.
 func (s *Selector[C]) HandleConnect(now time.Duration, index int, conn C) bool {
+	s.recordHandshake(now - (s.guards[index].dialingUntil - dialTimeout))
 	s.guards[index].dialingUntil = 0
 	if !s.isAwaitingAnswer && (index != s.moveIndex || !s.isAway()) {
 		s.closeConn(conn)

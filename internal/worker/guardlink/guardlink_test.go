@@ -153,7 +153,7 @@ func TestWorkerThatReachesNoPreferredGuardFindsAnotherWithinHalfALease(t *testin
 		if index, isDue := f.BeginDial(f.now); index == 3 {
 			break
 		} else if isDue {
-			f.HandleDialFailure(index)
+			f.HandleDialFailure(f.now, index)
 		}
 	}
 }
@@ -183,10 +183,14 @@ func TestStalledControlGroupCausesNoDialAtFirst(t *testing.T) {
 func TestUnfinishedHandshakesSlowTheDials(t *testing.T) {
 	f := newCellFixture(t, 0, 50, 51, 70)
 	f.HandleClose(f.now, 0, 1)
-	dialCount := 0
+	dialCount, indexesByTimeout := 0, map[time.Duration]int{}
 	for ; f.now < 10*time.Second; f.now += time.Millisecond {
-		if _, isDue := f.BeginDial(f.now); isDue {
+		if index, isDue := f.BeginDial(f.now); isDue {
 			dialCount++
+			indexesByTimeout[f.now+5*time.Second] = index
+		}
+		if index, found := indexesByTimeout[f.now]; found {
+			f.HandleDialFailure(f.now, index)
 		}
 	}
 	require.InDelta(t, 22, dialCount, 1, "without a backoff there would be 250")

@@ -17,6 +17,10 @@ const (
 	// the next heartbeats and their answer. The search then has no burst, and starts after stalledSearchDelay.
 	stallValidity      = 450 * time.Millisecond
 	stalledSearchDelay = 2500 * time.Millisecond
+	// A handshake beyond fastHandshake shows busy guards, whose answers are late too. slowdownFactor times the excess
+	// then delays each dial, up to maxSlowdown, and decays with each answer.
+	fastHandshake, maxSlowdown           = 20 * time.Millisecond, 600 * time.Millisecond
+	slowdownFactor, slowdownDecayDivisor = 4, 32
 	// A worker that another guard answers dials a preferred one after minMoveInterval, which each attempt doubles.
 	minMoveInterval = 2 * time.Second
 	maxMoveInterval = time.Minute
@@ -24,7 +28,7 @@ const (
 
 // dialBudget paces one kind of dial.
 type dialBudget struct {
-	// spentCount rises with each dial, and falls with each answer and each failed dial, which costs no handshake.
+	// spentCount rises with each dial, and falls with each answer and each refused dial, which costs no handshake.
 	spentCount int
 	dialedAt   time.Duration
 }
@@ -56,6 +60,21 @@ type preference struct {
 	preferredBudget, searchBudget dialBudget
 	searchFrom, stalledUntil      time.Duration
 	nextMoveAt, moveInterval      time.Duration
+	slowdown                      time.Duration
+	// startDialAt and startInterval pace the dials before the first answer.
+	startDialAt, startInterval time.Duration
+}
+
+func (p *preference) recordHandshake(duration time.Duration) {
+	p.slowdown = min(max(p.slowdown, slowdownFactor*(duration-fastHandshake)), maxSlowdown)
+}
+
+// slowStart follows a dial. A worker that has had no answer has no lease to lose, so it need not hurry.
+func (s *Selector[C]) slowStart(now time.Duration) {
+	if s.answeredIndex < 0 && len(s.guards) > preferredBurst {
+		s.startInterval = min(max(2*s.startInterval, answerTimeout), maxPreferredInterval)
+		s.startDialAt = now + s.startInterval
+	}
 }
 
 // SetPreferredGuards limits the usual dials to indexes, which it retains, starting at position first. Each index is
@@ -91,6 +110,10 @@ func (s *Selector[C]) beginMove(now time.Duration) (index int, isDue bool) {
 
 // beginBoundedDial returns another guard if a search is due, and otherwise a preferred one.
 func (s *Selector[C]) beginBoundedDial(now time.Duration) (index int, isDue bool) {
+	lastEvent := max(s.preferredBudget.dialedAt, s.searchBudget.dialedAt, s.searchFrom-searchDelay)
+	if now < lastEvent+s.slowdown {
+		return 0, false
+	}
 	isStalled := now < s.stalledUntil
 	if now >= s.searchFrom && (!isStalled || now >= s.awaitingSince+stalledSearchDelay) &&
 		s.searchBudget.isDue(now, searchBurst, maxSearchInterval) {
