@@ -76,7 +76,7 @@ func (p *process) sendHeartbeats(conns []*transport.Conn, shouldPing bool) {
 func (p *process) serveGuard(index int) {
 	conn, err := p.endpoint.Dial(context.Background(), p.guards[index], pki.RoleGuard)
 	if err != nil {
-		p.update(func(now time.Duration) { p.selector.HandleDialFailure(now, index) })
+		p.update(func(now time.Duration) { p.selector.HandleDialFailure(now, index, transport.IsHandshakeTimeout(err)) })
 		return
 	}
 	handshakeCount.Add(1)

@@ -15,7 +15,7 @@ until bin/floorguard status --cluster "$cluster" >/dev/null 2>&1; do
 	sleep 0.5
 done
 for index in $(seq $((worker_count / workers_per_emulator))); do
-	GOMAXPROCS=1 bin/heartbeats -cluster "$cluster" -workers $workers_per_emulator >"$directory/emulator-$index.log" &
+	GOMAXPROCS=1 bin/heartbeats -cluster "$cluster" -workers $workers_per_emulator -ramp 25s >"$directory/emulator-$index.log" &
 	emulator_pids+=($!)
 done
 
@@ -37,7 +37,7 @@ measure_phase() {
 			printf " answers/s %d handshakes %d peak connections %d lost leases %d\n", answers / seconds, handshakes, peak, lost }'
 }
 
-measure_phase start 20
+measure_phase start 30
 measure_phase steady 8
 voters=$(bin/floorguard status --cluster "$cluster" --json |
 	jq -r '.control.replicas[] | select(.state == "voter") | .name | ltrimstr("guard-")')

@@ -132,7 +132,7 @@ func (s *heartbeatSender) serveGuard(ctx context.Context, index int, address str
 	if err != nil {
 		postEvent(func() {
 			s.lastError = err
-			s.selector.HandleDialFailure(s.agent.getMonotonic(), index)
+			s.selector.HandleDialFailure(s.agent.getMonotonic(), index, transport.IsHandshakeTimeout(err))
 		})
 		return
 	}

@@ -74,6 +74,12 @@ func (e *Endpoint) dial(ctx context.Context, address string, role pki.Role, labe
 	return conn, err
 }
 
+// IsHandshakeTimeout reports whether a Dial timed out after its TCP connection was established.
+func IsHandshakeTimeout(err error) bool {
+	operation, isOperation := errors.AsType[*net.OpError](err)
+	return errors.Is(err, context.DeadlineExceeded) && (!isOperation || operation.Op != "dial")
+}
+
 // Server accepts connections from nodes with the given roles.
 type Server struct {
 	Roles []pki.Role

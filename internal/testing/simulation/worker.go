@@ -158,7 +158,7 @@ func (w *worker) tickSelector() {
 
 func (w *worker) serveGuard(index int, connected *socket) {
 	if connected == nil {
-		w.selector.HandleDialFailure(w.readMonotonic(), index)
+		w.selector.HandleDialFailure(w.readMonotonic(), index, false)
 		return
 	}
 	session := core.NewSession(connected)

@@ -57,6 +57,8 @@ type guardState[C comparable] struct {
 	dialingUntil time.Duration
 }
 
+func (g *guardState[C]) isSilent(now time.Duration) bool { return now-g.silentSince > silenceTimeout }
+
 // NewSelector returns a Selector whose first dial is due, and goes to the guard at firstIndex.
 func NewSelector[C comparable](now time.Duration, guardCount, firstIndex int, closeConn func(C)) *Selector[C] {
 	configured := rotation{next: firstIndex}
@@ -132,7 +134,8 @@ func (s *Selector[C]) BeginDial(now time.Duration) (index int, isDue bool) {
 	}
 	s.nextDialAt, s.hasDialed = now+dialInterval, true
 	for index, guard := range s.guards {
-		if now-guard.silentSince > silenceTimeout+s.preferredBudget.getBackoff(preferredBurst, maxPreferredInterval) {
+		// With preferred guards, a silent connection stays open until it is replaced, since its guard may only be busy.
+		if len(s.preferred.indexes) == 0 && guard.isSilent(now) {
 			s.disconnect(index)
 		}
 	}
@@ -151,12 +154,13 @@ func (s *Selector[C]) BeginDial(now time.Duration) (index int, isDue bool) {
 	return s.beginNextDial(now, candidates, nil)
 }
 
-// beginNextDial returns the next of candidates that is not in excluded, and has neither a connection nor a dial.
+// beginNextDial returns the next of candidates that is not in excluded, and has no working connection or dial.
 func (s *Selector[C]) beginNextDial(now time.Duration, candidates *rotation, excluded []int) (index int, found bool) {
 	for range candidates.indexes {
 		index = candidates.indexes[candidates.next%len(candidates.indexes)]
 		candidates.next++
-		if guard := &s.guards[index]; !guard.isConnected && now >= guard.dialingUntil && !slices.Contains(excluded, index) {
+		guard := &s.guards[index]
+		if (!guard.isConnected || guard.isSilent(now)) && now >= guard.dialingUntil && !slices.Contains(excluded, index) {
 			guard.dialingUntil = now + dialTimeout
 			s.slowStart(now)
 			return index, true
@@ -166,9 +170,13 @@ func (s *Selector[C]) beginNextDial(now time.Duration, candidates *rotation, exc
 }
 
 // HandleDialFailure takes the failure of a dial to the guard at index.
-func (s *Selector[C]) HandleDialFailure(now time.Duration, index int) {
+// isHandshakeTimeout says that TCP had connected.
+func (s *Selector[C]) HandleDialFailure(now time.Duration, index int, isHandshakeTimeout bool) {
 	dialedAt := s.guards[index].dialingUntil - dialTimeout
 	s.guards[index].dialingUntil = 0
+	if isHandshakeTimeout {
+		s.recordFailedHandshake(now, index)
+	}
 	if now-dialedAt > dialInterval { // The guard has not refused it, and may be too busy.
 		return
 	}
@@ -227,6 +235,9 @@ func (s *Selector[C]) HandleAnswer(index int, conn C) bool {
 			s.disconnect(other)
 		}
 	}
+	if s.isAwaitingAnswer && !s.hasDialed {
+		s.preferredBudget.spentCount, s.searchBudget.spentCount = 0, 0
+	}
 	s.isAwaitingAnswer, s.answeredIndex = false, index
 	if s.isPreferred(index) {
 		s.moveIndex, s.moveInterval = -1, minMoveInterval
@@ -240,6 +251,7 @@ func (s *Selector[C]) HandleClose(now time.Duration, index int, conn C) {
 		return
 	}
 	s.disconnect(index)
+	s.busyUntil = 0                                      // The guard may have restarted.
 	if !s.isAwaitingAnswer && index != s.answeredIndex { // A move has failed.
 		return
 	} else if !s.isAwaitingAnswer {

@@ -153,7 +153,7 @@ func TestWorkerThatReachesNoPreferredGuardFindsAnotherWithinHalfALease(t *testin
 		if index, isDue := f.BeginDial(f.now); index == 3 {
 			break
 		} else if isDue {
-			f.HandleDialFailure(f.now, index)
+			f.HandleDialFailure(f.now, index, false)
 		}
 	}
 }
@@ -190,8 +190,25 @@ func TestUnfinishedHandshakesSlowTheDials(t *testing.T) {
 			indexesByTimeout[f.now+5*time.Second] = index
 		}
 		if index, found := indexesByTimeout[f.now]; found {
-			f.HandleDialFailure(f.now, index)
+			f.HandleDialFailure(f.now, index, false)
 		}
 	}
 	require.InDelta(t, 22, dialCount, 1, "without a backoff there would be 250")
+}
+
+func TestFailedHandshakesPauseTheDialsAndKeepTheConnections(t *testing.T) {
+	f := newCellFixture(t, 0, 50)
+	f.beginHeartbeats()
+	f.advanceTime(5 * time.Second)
+	for index := 97; index < 100; index++ {
+		f.HandleDialFailure(f.now, index, true)
+	}
+	dialCount, conns := len(f.dialedIndexes), f.beginHeartbeats()
+	f.advanceTime(7900 * time.Millisecond)
+	require.Len(t, f.dialedIndexes, dialCount)
+	require.Equal(t, conns, f.beginHeartbeats())
+
+	f.HandleClose(f.now, 0, conns[0])
+	f.advanceTime(100 * time.Millisecond)
+	require.Greater(t, len(f.dialedIndexes), dialCount, "a guard that closes its connection may have restarted")
 }

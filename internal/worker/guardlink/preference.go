@@ -17,10 +17,13 @@ const (
 	// the next heartbeats and their answer. The search then has no burst, and starts after stalledSearchDelay.
 	stallValidity      = 450 * time.Millisecond
 	stalledSearchDelay = 2500 * time.Millisecond
-	// A handshake beyond fastHandshake shows busy guards, whose answers are late too. slowdownFactor times the excess
+	// Handshakes beyond fastHandshake show busy guards, whose answers are late too. slowdownFactor times the excess
 	// then delays each dial, up to maxSlowdown, and decays with each answer.
 	fastHandshake, maxSlowdown           = 20 * time.Millisecond, 600 * time.Millisecond
 	slowdownFactor, slowdownDecayDivisor = 4, 32
+	// Handshakes that time out on busyGuardCount guards, each within busyDelay of the last, stop all dials for
+	// busyDelay, provided that an open connection will show when the guards have recovered.
+	busyGuardCount, busyDelay = 3, 8 * time.Second
 	// A worker that another guard answers dials a preferred one after minMoveInterval, which each attempt doubles.
 	minMoveInterval = 2 * time.Second
 	maxMoveInterval = time.Minute
@@ -28,7 +31,8 @@ const (
 
 // dialBudget paces one kind of dial.
 type dialBudget struct {
-	// spentCount rises with each dial, and falls with each answer and each refused dial, which costs no handshake.
+	// spentCount rises with each dial, and falls with each late answer and each refused dial, which costs no handshake.
+	// A timely answer clears it.
 	spentCount int
 	dialedAt   time.Duration
 }
@@ -60,13 +64,31 @@ type preference struct {
 	preferredBudget, searchBudget dialBudget
 	searchFrom, stalledUntil      time.Duration
 	nextMoveAt, moveInterval      time.Duration
-	slowdown                      time.Duration
+	slowdown, busyUntil           time.Duration
+	// handshakes has the durations of the last busyGuardCount, since one slow guard shows no overload.
+	handshakes []time.Duration
+	// failedIndexes are the guards of the recent failed handshakes, of which the last was at failedAt.
+	failedIndexes []int
+	failedAt      time.Duration
 	// startDialAt and startInterval pace the dials before the first answer.
 	startDialAt, startInterval time.Duration
 }
 
 func (p *preference) recordHandshake(duration time.Duration) {
-	p.slowdown = min(max(p.slowdown, slowdownFactor*(duration-fastHandshake)), maxSlowdown)
+	p.handshakes = append(p.handshakes[max(len(p.handshakes)+1-busyGuardCount, 0):], duration)
+	p.slowdown = min(max(slowdownFactor*(slices.Min(p.handshakes)-fastHandshake), 0), maxSlowdown)
+}
+
+func (p *preference) recordFailedHandshake(now time.Duration, index int) {
+	if now-p.failedAt > busyDelay {
+		p.failedIndexes = nil
+	}
+	if p.failedAt = now; !slices.Contains(p.failedIndexes, index) {
+		p.failedIndexes = append(p.failedIndexes, index)
+	}
+	if len(p.failedIndexes) >= busyGuardCount {
+		p.busyUntil = now + busyDelay
+	}
 }
 
 // slowStart follows a dial. A worker that has had no answer has no lease to lose, so it need not hurry.
@@ -111,7 +133,8 @@ func (s *Selector[C]) beginMove(now time.Duration) (index int, isDue bool) {
 // beginBoundedDial returns another guard if a search is due, and otherwise a preferred one.
 func (s *Selector[C]) beginBoundedDial(now time.Duration) (index int, isDue bool) {
 	lastEvent := max(s.preferredBudget.dialedAt, s.searchBudget.dialedAt, s.searchFrom-searchDelay)
-	if now < lastEvent+s.slowdown {
+	if now < lastEvent+s.slowdown ||
+		now < s.busyUntil && slices.ContainsFunc(s.guards, func(guard guardState[C]) bool { return guard.isConnected }) {
 		return 0, false
 	}
 	isStalled := now < s.stalledUntil
