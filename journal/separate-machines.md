@@ -51,3 +51,10 @@ In the three runs with thousands of missed floors, the worst gateways were on ma
 
 The fourth run's missed floor was a failover of 1 s. All 115 machines had asked for a status, to find the leader to kill, and each status opened TLS connections to 36 guards. Concurrent requests now share
 one. In the last run that phase's trip to the leader had a p99 of 74 ms, against 603. The two runs on 256 machines had this fault too.
+
+## Cells
+
+**The question, written before the runs:** do a node's CPU time, packets and latency for a request stay within 15% from 1 to 2, 4 and 8 equal cells, steered and unsteered?
+One machine cannot say: there the cells share cores, caches and one disk, so each added cell changes the cost of the others' wake-ups. The smallest cluster that answers it has each role of each cell on machines of its own, 48 for 8 cells.
+
+Two runs of `cells-8.yaml` on one machine, beside a compilation and other clusters at a load average of up to 200, were void. Both missed floors, and the unsteered one also had 757 late resolutions and 11 dead workers that counted too long.
