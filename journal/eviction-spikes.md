@@ -35,6 +35,11 @@ at 0.2% false positives, any needs 1.1 bytes an ID. Followers never read their f
 
 ## Why 64 bytes a request is missed
 
-The archive takes 51.8 bytes an ID, and the sealed log about 50. Of the log's, 24 are random: the ID and the body's hash. The archive repeats both, as a 12-byte hash and 8 bytes, so 44 of the 64 are spent before any ticket,
-time, size or token count, of which the log alone has 26 bytes. A denser run format would reach about 87 (computed), and was not built. Only an archive that points into the log could reach 64, and the log is pruned
+The archive takes 45.9 bytes a UUIDv4 and 51.8 a UUIDv7, and the sealed log 56 a request (`bin/decisions` at 60,000/s): 102 to 108 in all. Of the log's, 24 are random: the ID and the body's hash. The archive repeats both, as a 12-byte hash and 8 bytes, so 44 of the 64 are spent before any ticket,
+time, size or token count, of which the log alone has 32 bytes. A denser run format would reach about 93 (computed), and was not built. Only an archive that points into the log could reach 64, and the log is pruned
 independently and compressed in blocks of 1 MB.
+
+## Restarts
+
+A killed guard was ready after 0.37 to 1.20 s on 32 cores (six restarts), and 1.27 to 1.34 s on the 4 shared cores. It replays up to one segment, about 580,000 requests at over 1 µs each.
+Segments of half the size would halve that, for twice the snapshots and files. That was not tried.
