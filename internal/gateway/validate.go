@@ -220,6 +220,9 @@ func (f *bodyFields) read(text string, endpoint protocol.Endpoint) *apiError {
 
 // findField returns the index of the field with that name in any letter case, or -1.
 func findField(key string) int {
+	if index := slices.Index(fieldNames[:], key); index >= 0 {
+		return index
+	}
 	var buffer [maxKeyBytes]byte
 	return slices.Index(fieldNames[:], string(foldKey(&buffer, key)))
 }

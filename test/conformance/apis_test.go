@@ -202,3 +202,34 @@ func scriptDeltas(chat gjson.Result) (deltas []string, finishReason string) {
 	}
 	return nil, ""
 }
+
+func TestLlamaCppCallsToolsInBothAPIs(t *testing.T) {
+	model := tinymodel.BuildFixedLogitGGUF(func(character int) float32 {
+		if character == '<' { // It starts a call in toolTemplate, so the model calls until its token limit.
+			return 40
+		}
+		return getLogit(character)
+	})
+	url := startLlamaServerWithModel(t, model, "--override-kv", "tokenizer.ggml.add_space_prefix=bool:false",
+		"--jinja", "--chat-template", toolTemplate).url
+	c := startCluster(t, pool{
+		urls: []string{url}, slots: serverSlots, capacityRPS: 100, floorRPS: 50, deadline: time.Minute,
+		workerFlags: []string{"--cancel-delay", "100ms"},
+	})
+	const schema = `{"type":"object","properties":{"color":{"enum":["red"]}},"required":["color"]}`
+	const responsesFields = `"input":"a","max_output_tokens":200,"tool_choice":"required","parallel_tool_calls":false,` +
+		`"tools":[{"type":"function","name":"f","strict":true,"parameters":` + schema + "}]"
+	_, body := c.sendTranslated(responsesPath, responsesFields, uuid.NewString(), false)
+	require.JSONEq(t, `{"color":"red"}`, gjson.Get(body, `output.#(name=="f").arguments`).Str, body)
+	_, body = c.sendTranslated(responsesPath, responsesFields+`,"stream":true`, uuid.NewString(), false)
+	_, terminal, _ := strings.Cut(body, "event: response.incomplete\ndata: ")
+	require.JSONEq(t, `{"color":"red"}`, gjson.Get(terminal, `response.output.#(name=="f").arguments`).Str, body)
+	_, body = c.sendTranslated(messagesPath, greeting+`"max_tokens":200,"tools":[{"name":"f","input_schema":`+schema+
+		`}],"tool_choice":{"type":"any","disable_parallel_tool_use":true}`, uuid.NewString(), false)
+	require.JSONEq(
+		t,
+		`["max_tokens",{"color":"red"}]`,
+		gjson.Get(body, `[stop_reason,content.#(name=="f").input]`).Raw,
+		body,
+	)
+}

@@ -18,7 +18,7 @@ func ParseBound(text string) (time.Time, error) {
 	for _, layout := range []string{
 		time.RFC3339Nano, "2006-01-02T15:04:05", "2006-01-02T15:04", time.DateTime, time.DateOnly, "2006-01",
 	} {
-		if parsed, err := time.Parse(layout, text); err == nil {
+		if parsed, err := time.Parse(layout, text); err == nil && !parsed.IsZero() { // Zero is no bound.
 			return parsed.UTC(), nil
 		}
 	}
