@@ -135,4 +135,4 @@ commit, but simultaneous bursts of all contracts then failed 7 of 24 seeds at 25
 
 ## Left open
 
-Ranges are contiguous, so one shard's growth shifts its neighbours' ranges; an explicit owner for each worker would move fewer.
+Pools of over 512 workers now have an explicit owner for each worker: see [worker-cells.md](worker-cells.md).

@@ -1,0 +1,35 @@
+# Heartbeats of 20,000 worker processes
+
+**Problem.** The control leader decoded and answered each process's heartbeats, 100,000 a second, and a worker without an answer dialed every guard. The scenarios hid both, because they put 125 or more workers in a process.
+
+## Summaries
+
+| Option | Why not |
+|---|---|
+| A guard answers from its own catalog while its last summary was confirmed | A guard that has just been cut off answers one more heartbeat, which delays the worker's move by 200 ms |
+| A summary of only the workers that changed | A new leader lacks the state, and needs a second protocol to get it |
+| **A guard sends all heartbeats of 20 ms, the leader returns the exceptions, and the guard then answers** | Chosen. An answer means what it did, and the leader has no new state |
+
+`TestLargeCluster` at 8,000 requests/s: the busiest guard had 215,000 frames, 28,200 packets and 7.8 MB a second, and now has 24,800, 24,200 and 4.9 MB. The leader's work is still linear in the workers.
+
+A worker's guards are those of a cell chosen by hash. The cell of its slots would not do: under a flood on one shard, nearly all workers would move to three guards.
+
+## Dials
+
+`benchmarks/heartbeats` with 3,200 workers and 9 guards on four cores, whose three voters pause for 2 s. That machine has the CPU time for about 1,500 handshakes a second, and the emulators lack it as much as the guards,
+so it is far harsher than separate machines. One run each:
+
+| Design | Result |
+|---|---|
+| Four preferred guards, and a slow search of the others | Collapsed: connections closed as silent, and almost no handshake finished within its 5 s |
+| No dial while a pong reports that control is stalled, and a backoff | Collapsed too, since a third of the workers had to move. The simulation also found a healthy worker that lost its lease in several guard faults at once |
+| A burst of 11 dials, which fits in a lease | Passed the simulation. Collapsed already while the workers started |
+| Slow dials before the first answer, and after slow handshakes | Started. Collapsed after the pause |
+| Silent connections stay open until replaced | About 10% of the heartbeats were answered, without recovery |
+| No dial for 8 s after failed handshakes on three guards | Recovered after about 20 s, with nearly all leases lost |
+| **Only timeouts count for that, and only three slow handshakes in a row slow the dials** | Needed for a restart of all guards, and by the simulation. No recovery within 28 s, on cores that other tests shared |
+
+**Wrong guess: that four guards are enough.** A worker must keep its lease if any guard can relay for it, and it cannot tell busy guards from failed ones. So it searches five more at full speed, and then slows down.
+
+**Cost.** About 830 lines added and 260 deleted. In a cluster of several cells, a worker that reaches the leader only through a guard outside its first nine can lose its lease until the search finds that guard.
+A worker that is configured with other guards than its cell's makes one more handshake as it starts.
