@@ -1,0 +1,72 @@
+# Cells: the gateways' side
+
+`a / b` is the added p50 / p99 in ms. [relays.md](relays.md) has the design that this replaces, which is last in `285e3eaf`.
+
+## Problem
+
+Every gateway kept a session with every shard and a connection to every guard. `tenfold-nodes.yaml` took 2,505 µs of CPU time a request on `7300bbd`, 1,391 of them in the guards and 819 in the gateways, and failed P7.
+A profile of 0.4.0 before cells was nearly all packets and wake-ups: guards spent 26% on writes, 24% on their connections to each other, 16% in the runtime's scheduler and 9% in `fdatasync`. No function of the product had 1%.
+
+## A gateway's cell
+
+| Option | Result |
+|---|---|
+| A hash of the name over the shards | Not built. It has no state, but 8 gateways leave one of 4 cells empty in over a third of clusters |
+| **The control leader assigns it, in the gateway's registration** | Equal counts with the fewest moves. A stopped gateway counts for 60 s, so a rolling restart moves no other. It ignores load, for which there is `--cell` |
+
+## Counts without a session
+
+A shard's report is exact only if every gateway says, for every second, that it refused none of that shard's requests. A gateway that is cut off can say nothing, so silence cannot mean zero.
+
+| Option | Result |
+|---|---|
+| Empty counts go only to the gateway's own shard, and reports combine the logs | Not built. One cell's outage would mark every cell's reports, and a tenant's report would need all logs |
+| A watermark in the control log, with exceptions | Not built. Reports, `status` and pruning would all need a second source |
+| A short session each second | Not built. Each leader would again pace, and wait at barriers, for all 640 |
+| **A cumulative statement without a session or a reply** | Chosen. The next one replaces a lost one, and the log, the reports and `status` are unchanged. It keeps one product: a 50-byte frame and a record a second for each gateway and shard, in one packet of the gateway |
+
+## Guards
+
+A gateway dials its cell's guards and one fallback. Dialing the fallback only on demand was rejected on paper: silence takes 310 ms to notice, so the loss of a cell's guards would break other tenants' deadlines.
+In the first version a session tested its routes in order, and reached the fallback after over 150 ms. A session with another cell now tests it in the first round.
+
+## Packets
+
+Simulated with `TestLargeCluster -large-rate 100000`: 640 gateways, 12 shards on 36 guards, 20,000 workers, one run each, without CPU costs. Packets are in plus out, without ACKs.
+
+| | Added | Median and busiest guard, packets/s | A gateway's packets/s |
+|---|---|---|---|
+| Adaptive relays, unsteered | 27 / 34 | 37,500; 48,700 | 1,264 |
+| Adaptive relays, each shard's tenants on a twelfth of the gateways | 26 / 33 | 33,700; 43,700 | 1,131 |
+| Cells, unsteered | 26 / 34 | 34,600; 46,600 | 1,086 |
+| Cells, steered | 17 / 23 | 14,400; 59,900 | 1,023 |
+
+At this rate no session was busy enough for the adaptive rule to make it direct. Steering moves the packets from the followers to the leader, whose flush interval bounds the gateways' part.
+**Wrong guess: that standing sessions were the main cost.** Unsteered, cells save a tenth of the packets, because a request's own two trips remain. What they remove is the growth with the cluster.
+
+## CPU time
+
+RESULTS
+
+Each change alone, in one run each of an eighth of the scenario on 5 shared cores unless stated:
+
+| Change | Gain |
+|---|---|
+| Ticks of 25 ms for a few running requests, settlements that wait for the idle heartbeat, and no pings to a guard that delivers frames | Gateways: 962 to 707 µs, with the control leader paused |
+| Steps with under 64 items delay the next, by up to 9 ms, while cores are scarce and a shard has 32 gateways | On 32 cores, steered: guards from 1,006 to 754 µs, for 10 / 31 against 12 / 27 |
+| A restarted guard no longer sends its replayed control log to subscribers that have it | The longest stall after a restart of all guards: 3.4 to 1.9 s. Decoding it was a fifth of the gateways' time then |
+| The second link between two guards is pinged once a second while both answer | Not measured. It computes to 45% of the guards' pings |
+
+**Why a quarter is out of reach here.** At 14 requests/s a gateway sleeps between any two packets, and a wake-up with a packet costs about 70 µs on these guests. A request has four, and the catalog, the timers and the scrapes three more.
+Gateways, workers, learners and generators together exceed the 626 µs of the target without any guard. And pacing ends below 30% of the cores, by design ([pacing.md](pacing.md)), which is 1,070 µs a request.
+
+## Cost
+
+- An unsteered request of another cell always takes a relay, where up to 128 gateways used to send straight to every leader. `--routing direct` restores that. A relay is no longer avoided for its steal.
+- A gateway without a session cannot echo a barrier, so a credit may wait up to 6 s after that gateway's last batch, or after an election.
+- A settlement waits up to 275 ms on an idle gateway, where it waited 75.
+- About 1,000 lines added and 290 deleted in the product, a quarter of them for steering.
+
+## Found on the way
+
+The changed timing made the simulation find two older bugs: a retry whose key lookup had only waited for a partition was shed, and an oversized stream whose executor stopped after its timeout was billed for one token.
