@@ -109,8 +109,14 @@ func simulate(
 	if c.recorder, err = newRecorder(directory, s); err != nil {
 		return nil, err
 	}
-	c.Cluster = virtualcluster.New(virtualcluster.Config{Seed: s.Seed, CommitDelay: commitDelay,
-		Workers: c.catalog.Workers.ToSlice(), Simulator: config, Recorder: c.recorder.executions, HandleResult: c.handleResult})
+	c.Cluster = virtualcluster.New(virtualcluster.Config{
+		Seed:         s.Seed,
+		CommitDelay:  commitDelay,
+		Workers:      c.catalog.Workers.ToSlice(),
+		Simulator:    config,
+		Recorder:     c.recorder.executions,
+		HandleResult: c.handleResult,
+	})
 	c.design = newDesign(c)
 	c.runSchedule(schedule)
 	if err := c.recorder.close(); err != nil {
