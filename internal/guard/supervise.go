@@ -156,6 +156,10 @@ func (n *Node) setShard(id protocol.ShardID, host *shardHost) {
 	n.shards.Store(&shards)
 }
 
+// unknownBusyShare stands for routing.Speed.BusyShare until a guard has measured it under load. A starved guard that
+// counted as idle would issue far more credit than it can decide.
+const unknownBusyShare = 0.4
+
 // reviewLeadership hands a shard over when another replica would lead it better.
 // successors has, by group, the handovers that this check of the replicas has begun.
 func (n *Node) reviewLeadership(host *shardHost, current *catalog.Catalog, successors map[uint32]protocol.MemberID) {
@@ -187,7 +191,7 @@ func (n *Node) reviewLeadership(host *shardHost, current *catalog.Catalog, succe
 		IsAwaitingGateways: leadership.IsAwaitingGateways.Load(),
 	}
 	n.speed.useMeter(func(meter *routing.SpeedMeter) { state.Speed = meter.GetSpeed() })
-	leadership.SetProcessShare(state.Speed.BusyShare)
+	leadership.SetProcessShare(cmp.Or(state.Speed.BusyShare, unknownBusyShare))
 	successor, reason := host.handover.ChooseSuccessor(&state)
 	if reason == routing.ReasonSlowLeader {
 		n.speed.useMeter(func(meter *routing.SpeedMeter) { meter.LimitReportedRate(state.Monotonic) })

@@ -29,7 +29,7 @@ const (
 type Speed struct {
 	// LostShare is the share of time in which the process was ready to run, but did not.
 	LostShare float64
-	// BusyShare is the share of the remaining time, on all the cores that it may use, in which it ran.
+	// BusyShare is LostShare plus the share of time, on all the cores that it may use, in which it ran.
 	BusyShare float64
 	// WorkRate is how often a second it could do a fixed piece of work, with that loss.
 	WorkRate uint64
@@ -80,7 +80,7 @@ func (m *SpeedMeter) GetSpeed() Speed {
 	// A sleep is also late behind the process's own goroutines. That load would move with the leadership.
 	lostShare := min(m.lost, max(m.elapsed-m.ownTime, 0)).Seconds() / m.elapsed.Seconds()
 	workRate := uint64(math.Ceil((1 - lostShare) / fastest.workTime.Seconds()))
-	busyShare := min(m.ownTime.Seconds()/m.elapsed.Seconds()/(1-lostShare), 1)
+	busyShare := min(m.ownTime.Seconds()/m.elapsed.Seconds()+lostShare, 1)
 	return Speed{LostShare: lostShare, BusyShare: busyShare, WorkRate: workRate, StealPercent: m.StealPercent}
 }
 

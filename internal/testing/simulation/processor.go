@@ -44,8 +44,8 @@ type Costs struct {
 // processor runs one event at a time. The events and frames of its machines wait until it is free.
 type processor struct {
 	busyUntil time.Duration
-	// workTime and availableTime decay with busyShareTime. The second excludes what the host withholds.
-	workTime, availableTime float64
+	// busyTime, which includes what the host withholds, and elapsed decay with busyShareTime.
+	busyTime, elapsed float64
 }
 
 // startProcessors makes work take time from now on.
@@ -70,9 +70,9 @@ func (s *simulation) startProcessors() {
 func (m *machine) stealSlices() {
 	period := m.drawDuration(0, 2*stealPeriod)
 	stolen, decay := period*time.Duration(m.Costs.StealPercent)/100, 1-float64(period)/float64(busyShareTime)
-	m.processor.busyUntil = max(m.processor.busyUntil, m.now) + stolen
-	m.processor.workTime *= decay
-	m.processor.availableTime = m.processor.availableTime*decay + float64(period-stolen)
+	m.processor.busyTime *= decay
+	m.processor.elapsed = m.processor.elapsed*decay + float64(period)
+	m.spend(stolen)
 	m.scheduleExternal(period, m.stealSlices)
 }
 
@@ -81,7 +81,7 @@ func (m *machine) getBusyShare() float64 {
 	if m.processor == nil {
 		return 0
 	}
-	return min(m.processor.workTime/max(m.processor.availableTime, 1), 1)
+	return min(m.processor.busyTime/max(m.processor.elapsed, 1), 1)
 }
 
 // getResumeTime returns the earliest time at which the process can handle an event.
@@ -95,7 +95,7 @@ func (p *process) getResumeTime() time.Duration {
 func (m *machine) spend(cost time.Duration) {
 	if m.processor != nil {
 		m.processor.busyUntil = max(m.processor.busyUntil, m.now) + cost
-		m.processor.workTime += float64(cost)
+		m.processor.busyTime += float64(cost)
 	}
 }
 
