@@ -51,6 +51,28 @@ Until its pressure has exceeded 1 for 0.1 s, a gateway keeps twice its usual wor
 | That, but standing at once | 99.5, 98.3 |
 | Standing after 0.1 s, and for 2 s more | Kept: an overload then has the former controller. Its runs were void, as were those of a stricter target in that state |
 
+## On 32 cores
+
+One run of each setting, with logging, in phases of 5 to 7 s. Two other attempts were void, at 10 to 70% steal. "Before" is in `peak-runs.md`, on other hosts, and also lacks a cheaper generator and the scheduler's second core.
+
+| Load | Steal | Completed, thousands/s | On time, % | Added p99, ms | Missed floors |
+|---|---|---|---|---|---|
+| The peak | 3% | 178.9, 170.8 | 100, 100 | 79, 80 | 0 |
+| The peak | 16 to 17% | 107, 99 | 99.998, 99.996 | 114, 144 | 0 |
+| The peak, with a leader kill | 12% | 109 | 99.75 | 166 | 0 |
+| The contracts alone, with `cpusteal` | 10% | 90 | 99.998 | 113 | 0 |
+| The peak, with `cpusteal` | 8 to 9% | 93, 92 | 99.94, 99.1 | 183, 247 | 0 |
+| The contracts alone, on 20 cores | 1% | 90 | 99.95; one contract 99.84 | 115 | 0 |
+| The peak on 20 cores (void: the generators lagged) | 0 to 1% | 96, 98 | 62, 72 | Seconds | 78, 53 |
+
+**The goal of 99% at the peak is missed in one phase of two.** The deciding stage is 92% busy there, and the median delay of 16 ms is just under a flood's target of 17.6. So a backlog, once it has removed the allowance, ends slowly.
+P7 held on real cores up to about 22 ms, but a higher target would break it in the simulation, whose p99.9 is up to 94 ms. A second shard, or a faster leader, is the remedy.
+
+With `cpusteal` and on 20 cores, nearly all best-effort requests are already refused from their heads, so no controller can do more. On 20 cores, generators (33 µs an attempt), gateways and workers then leave no idle time on their cores, and the largest contract's gateways starve.
+
+Three guards on one busy core (`overload-at-the-leader.md`) first missed 1 to 3 floors in 4 of 10 runs, some beside other load. Two causes: the utilization excluded the wait for a core, and a guard that had not measured itself counted as idle and issued 11,000 credits.
+A cap on the spare credit from the present delay was tried instead, and shed beside a 40 ms disk (simulated).
+
 ## Key lookups
 
 Their limit followed the present credit, which is 8 at a new leader, so a burst after a fault shed retries at an idle leader. It now applies only once lookups have waited for 0.2 s, and is at least 128.
