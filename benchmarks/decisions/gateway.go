@@ -50,8 +50,11 @@ type gateway struct {
 	result      result
 
 	dialed, pinged []*lifecycle.Link
-	wheel          [wheelSize][]job // by the millisecond of finishAt
-	wheelTime      int64            // the next millisecond to process
+	// uploaded has the link of each unanswered BodyBlock, and lastUpload the body in the latest.
+	uploaded   []*lifecycle.Link
+	lastUpload []byte
+	wheel      [wheelSize][]job // by the millisecond of finishAt
+	wheelTime  int64            // the next millisecond to process
 }
 
 func newGateway(ctx context.Context, r *run) *gateway {

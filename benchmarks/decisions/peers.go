@@ -97,8 +97,15 @@ func (g *gateway) CloseWorker(*lifecycle.Link) {}
 
 func (g *gateway) SendToWorker(link *lifecycle.Link, _ protocol.Frame, message codec.Codable) {
 	switch message := message.(type) {
+	case *protocol.BodyBlock: // A stalled link gets even a small body ahead of its Dispatch.
+		g.lastUpload = append(g.lastUpload[:0], message.Data...)
+		g.uploaded = append(g.uploaded, link)
 	case *protocol.Dispatch:
-		duration := g.workload.getServiceTime(message.Body)
+		body := message.Body
+		if len(body) == 0 {
+			body = g.lastUpload
+		}
+		duration := g.workload.getServiceTime(body)
 		finishAt := g.now + duration
 		bucket := &g.wheel[max(finishAt.Milliseconds(), g.wheelTime)%wheelSize]
 		*bucket = append(*bucket, job{link, message.Handle, message.Size, duration, finishAt})
@@ -117,6 +124,10 @@ func (g *gateway) runWorkers() {
 		g.machine.Workers.HandleWorkerPong(g.now, link)
 	}
 	g.pinged = nil
+	for index := 0; index < len(g.uploaded); index++ { // An answer can cause another upload.
+		g.machine.Workers.HandleBodyAck(g.now, g.uploaded[index])
+	}
+	g.uploaded = nil
 	for ; g.wheelTime < g.now.Milliseconds(); g.wheelTime++ {
 		bucket := &g.wheel[g.wheelTime%wheelSize]
 		*bucket = slices.DeleteFunc(*bucket, g.finishJobIfDue)
