@@ -23,6 +23,8 @@ const (
 	usageRangeTimeout   = 30 * time.Second
 	adminConnectTimeout = 5 * time.Second
 	adminIdleTimeout    = 10 * time.Second
+	// usageLeaderTimeout exceeds the timeout of one request to a paused leader, so that its successor is asked too.
+	usageLeaderTimeout = 3 * time.Second
 	// resumeMargin covers a shard that resumes after the control group, in the same restore.
 	resumeMargin = time.Minute
 )
@@ -137,7 +139,7 @@ func (g *gateway) newAuditSource(current *catalog.Catalog, shard *catalog.Shard)
 			IdleConnTimeout: adminIdleTimeout,
 		}}
 	})
-	config := remote.Config{Client: g.usageRanges.client, HasAllReplicas: true}
+	config := remote.Config{Client: g.usageRanges.client, HasAllReplicas: true, LeaderTimeout: usageLeaderTimeout}
 	for _, member := range current.Members {
 		if slices.Contains(shard.Replicas, member.ID) {
 			config.URLs = append(config.URLs, "https://"+member.AdminAddress)

@@ -227,15 +227,23 @@ func (s *Source) probeURLs(ctx context.Context, urls []string, group uint32, isQ
 }
 
 // ListSegments implements audit.Source. The segments hold every entry that was committed before the call.
-func (s *Source) ListSegments(ctx context.Context, group uint32) ([]audit.Segment, error) {
+func (s *Source) ListSegments(ctx context.Context, group uint32) (segments []audit.Segment, err error) {
+	err = s.retryUntilLeaderTimeout(ctx, func() (err error) {
+		segments, err = s.listSegmentsOnce(ctx, group)
+		return err
+	})
+	return segments, err
+}
+
+// retryUntilLeaderTimeout repeats attempt until it succeeds or returns errPermanent.
+func (s *Source) retryUntilLeaderTimeout(ctx context.Context, attempt func() error) error {
 	deadline := time.Now().Add(cmp.Or(s.config.LeaderTimeout, defaultLeaderTimeout))
 	for {
-		segments, err := s.listSegmentsOnce(ctx, group)
-		if err == nil || errors.Is(err, errPermanent) || time.Now().After(deadline) {
-			return segments, err
+		if err := attempt(); err == nil || errors.Is(err, errPermanent) || time.Now().After(deadline) {
+			return err
 		}
 		if !wait.Sleep(ctx, 100*time.Millisecond) {
-			return nil, ctx.Err()
+			return ctx.Err()
 		}
 	}
 }

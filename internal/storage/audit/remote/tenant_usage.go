@@ -71,7 +71,12 @@ func (s *Source) SumTenantUsage(
 	shard protocol.ShardID,
 	selected audit.TenantRange,
 ) (usage audit.ShardUsage, err error) {
-	probes, through, err := s.findReplicas(ctx, shard.Group())
+	var probes []probe
+	var through uint64
+	err = s.retryUntilLeaderTimeout(ctx, func() (err error) {
+		probes, through, err = s.findReplicas(ctx, shard.Group())
+		return err
+	})
 	if err != nil {
 		return usage, err
 	}
