@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"log/slog"
 	"math"
 	"slices"
@@ -67,7 +68,7 @@ func (h *shardHost) restore(from snapshot) {
 
 func (h *shardHost) newLeaderConfig() shard.Config {
 	config := shard.Config{Seed: h.random.Uint64(), GenerationSize: h.GenerationSize}
-	config.OverlapItems = shard.DefaultOverlapItems
+	config.OverlapItems = cmp.Or(h.OverlapItems, shard.DefaultOverlapItems)
 	config.NewScheduler = func() shard.Scheduler {
 		return faultyScheduler{dispatch.New(dispatch.Config{Shard: h.id, Seed: config.Seed}), h}
 	}

@@ -120,6 +120,8 @@ type Scenario struct {
 	// MinFlushInterval replaces a shorter protocol.ShardReply.FlushInterval, as if the leader had hundreds of
 	// idle gateways besides the simulated ones.
 	MinFlushInterval time.Duration
+	// OverlapItems, unless 0, replaces shard.DefaultOverlapItems, which the steps of a small scenario do not reach.
+	OverlapItems int
 	// CellRotationPeriod, unless 0, is the time after which each gateway moves to the next cell.
 	CellRotationPeriod time.Duration
 }

@@ -31,7 +31,6 @@ var (
 )
 
 // runSeeds runs the scenarios of the selected seeds, and returns the sums of their results.
-// It omits knownBugSeeds, each of which another test must run as an expected failure.
 func runSeeds(t *testing.T, drawScenario func(seed uint64) simulation.Scenario) (total simulation.Result) {
 	t.Helper()
 	defer debug.SetGCPercent(debug.SetGCPercent(800)) // The live heap is a few megabytes for each core.
@@ -91,6 +90,17 @@ func TestCompletionsThatWaitForAResultStore(t *testing.T) {
 	runSeeds(t, func(seed uint64) simulation.Scenario {
 		drawn := simulation.DrawScenario(seed)
 		drawn.HasResultStore = true
+		return drawn
+	})
+}
+
+func TestSchedulingThatOverlapsEveryStep(t *testing.T) {
+	runSeeds(t, func(seed uint64) simulation.Scenario {
+		draws := []func(uint64) simulation.Scenario{
+			simulation.DrawScenario, simulation.DrawLimitScenario, simulation.DrawTokenScenario,
+		}
+		drawn := draws[seed%uint64(len(draws))](seed)
+		drawn.OverlapItems = 1
 		return drawn
 	})
 }
