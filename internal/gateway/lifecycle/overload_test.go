@@ -233,21 +233,28 @@ func TestAdmissionAboveTheFloorMovesTheContractToTheQuota(t *testing.T) {
 	require.Nil(t, h.submit(newRequest(assuredTenant)).quota, "the next window")
 }
 
+// Without any credit, each round trip still carries minLookupLimit lookups.
 func TestKeyedFloodIsShedWithoutWaitingForCredit(t *testing.T) {
-	h := newHarness(t, 1, RouteDirect)
-	h.loss.reduction = 1
-	h.sendReply(0)
-	h.runFor(time.Millisecond)
-	h.shedUntil(poolKey{bestEffortTenant, newRequest(bestEffortTenant).Attempt.Model}, h.time+time.Second)
-	h.batches = nil
-	for range 1000 {
-		h.Submit(h.time, newRequest(bestEffortTenant))
+	for reduction, timeLimit := range map[float64]time.Duration{
+		0: 10 * time.Millisecond, 0.5: 10 * time.Millisecond, 1: 1000 / minLookupLimit * time.Millisecond,
+	} {
+		h := newHarness(t, 1, RouteDirect)
+		h.loss.reduction = reduction
+		h.sendReply(0)
+		h.runFor(time.Millisecond)
+		h.shedUntil(poolKey{bestEffortTenant, newRequest(bestEffortTenant).Attempt.Model}, h.time+time.Second)
+		h.batches = nil
+		for range 1000 {
+			h.Submit(h.time, newRequest(bestEffortTenant))
+		}
+		h.runFor(timeLimit)
+		if reduction == 1 {
+			require.Len(t, h.batches[0].Queries, minLookupLimit)
+		}
+		items := h.takeItems()
+		require.Len(t, items.Queries, 1000, "reduction %v", reduction)
+		require.Empty(t, items.Attempts, "reduction %v", reduction)
 	}
-	h.runFor(10 * time.Millisecond)
-	require.Len(t, h.batches[0].Queries, minLookupLimit)
-	h.loss.reduction = 0
-	h.runFor(100 * time.Millisecond)
-	require.Len(t, h.takeItems().Queries, 1000)
 }
 
 func TestBacklogTooOldToDecideIsRefusedInItsOwnWindows(t *testing.T) {
