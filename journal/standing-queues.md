@@ -71,7 +71,7 @@ P7 held on real cores up to about 22 ms, but a higher target would break it in t
 With `cpusteal` and on 20 cores, nearly all best-effort requests are already refused from their heads, so no controller can do more. On 20 cores, generators (33 µs an attempt), gateways and workers then leave no idle time on their cores, and the largest contract's gateways starve.
 
 Three guards on one busy core (`overload-at-the-leader.md`) first missed 1 to 3 floors in 4 of 10 runs, some beside other load. Two causes: the utilization excluded the wait for a core, and a guard that had not measured itself counted as idle and issued 11,000 credits.
-A cap on the spare credit from the present delay was tried instead, and shed beside a 40 ms disk (simulated).
+After both fixes, 1 of 14 runs missed 3 floors, beside other load and for an unknown reason; the first design missed none in 6. A cap on the spare credit from the present delay was tried instead, and shed beside a 40 ms disk (simulated).
 
 ## Key lookups
 
