@@ -46,7 +46,26 @@ At this rate no session was busy enough for the adaptive rule to make it direct.
 
 ## CPU time
 
-RESULTS
+`tenfold-nodes.yaml` on 32 vCPUs, in CPU µs a request in `steady`. The last six runs alternated on one machine; the others are from two other machines, one run each.
+
+| Build | Steal | Guards | Gateways | All roles | Added | Verdict |
+|---|---|---|---|---|---|---|
+| `7300bbd` | 1% | 1,391 | 819 | 2,505 | 15 / 52 | P7 failed |
+| 0.4.0 before cells | 9% | 1,259 | 1,146 | 2,659 | 31 / 115 | P7 failed |
+| Cells, unsteered | 12% | 1,202 | 871 | 2,329 | 23 / 111 | P1 and P7 failed; the generators lagged |
+| Cells, steered | 0 | 1,006 | 676 | 1,918 | 10 / 31 | P7 failed by one request |
+| With paced small steps, unsteered | 0 | 922 | 699 | 1,853 | 16 / 33 | Passed |
+| The same, steered | 0 | 754 | 626 | 1,613 | 12 / 27 | Passed |
+| Final, unsteered | 0 | 901 | 707 | 1,838 | 16 / 36 | Passed |
+| | 6 to 8% | 939 | 856 | 2,056 | 23 / 107 | P7 failed |
+| | 40% | | | | | Collapsed, with 2,107 missed floors; the generators lagged |
+| Final, steered | 0, and 10% at the end | 753 | 643 | 1,634 | 13 / 28 | Passed |
+| | 11 to 22% | 784 | 792 | 1,836 | 19 / 139 | P7 failed |
+| | 20% in the restart | 771 | 690 | 1,718 | 15 / 45 | Void, and late after the restart |
+
+So cells take 65% of the released CPU time steered, and 73% unsteered. The target was 25%, and three passes of three.
+
+One tenant at 200,000/s did not run: `apply` refused the floor of 160,100 that `decisions --tenants 1` asks for, because the guards of that machine estimated 177,000 decisions/s.
 
 Each change alone, in one run each of an eighth of the scenario on 5 shared cores unless stated:
 

@@ -1,6 +1,6 @@
 # The node and tenant counts of tenfold.yaml on one 32-core machine, at a two-hundredth of the rate. The control leader
 # fails, and then every guard at once, so that all gateways and workers reconnect together.
-# Run it with --generator-nice -10. It needs 32 idle cores, and still fails P7 by a few requests: see journal/relays.md.
+# Run it with --generator-nice -10. It needs 32 idle cores, and fails P7 from about 6% steal: see journal/cells-gateways.md.
 cluster: {guards: 9, shards: 8, learners: 2, gateways: 640, workers: 20000, workers_per_process: 2500, slots: 8, capacity_rps: 100, service_time_ms: 40}
 
 client: {generators: 2, connections: 2}
