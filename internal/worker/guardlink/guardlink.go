@@ -105,8 +105,6 @@ func (s *Selector[C]) awaitAnswer(now, dialDelay time.Duration) {
 	s.hasDialed = false
 	s.slowdown -= s.slowdown / slowdownDecayDivisor
 	s.searchFrom = s.nextDialAt + searchDelay
-	s.preferredBudget.refund()
-	s.searchBudget.refund()
 	for index := range s.guards {
 		s.guards[index].silentSince = now
 	}
@@ -236,8 +234,9 @@ func (s *Selector[C]) HandleAnswer(index int, conn C) bool {
 		}
 	}
 	if s.isAwaitingAnswer && !s.hasDialed {
-		s.preferredBudget.spentCount, s.searchBudget.spentCount = 0, 0
+		s.busyUntil = 0
 	}
+	s.restoreBursts()
 	s.isAwaitingAnswer, s.answeredIndex = false, index
 	if s.isPreferred(index) {
 		s.moveIndex, s.moveInterval = -1, minMoveInterval
@@ -251,7 +250,8 @@ func (s *Selector[C]) HandleClose(now time.Duration, index int, conn C) {
 		return
 	}
 	s.disconnect(index)
-	s.busyUntil = 0                                      // The guard may have restarted.
+	s.stalledUntil, s.busyUntil = 0, 0 // The guards may have restarted, so the backoff is out of date.
+	s.restoreBursts()
 	if !s.isAwaitingAnswer && index != s.answeredIndex { // A move has failed.
 		return
 	} else if !s.isAwaitingAnswer {

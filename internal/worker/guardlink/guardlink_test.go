@@ -212,3 +212,28 @@ func TestFailedHandshakesPauseTheDialsAndKeepTheConnections(t *testing.T) {
 	f.advanceTime(100 * time.Millisecond)
 	require.Greater(t, len(f.dialedIndexes), dialCount, "a guard that closes its connection may have restarted")
 }
+
+func TestConnectionThatAGuardClosesEndsTheBackoff(t *testing.T) {
+	f := newCellFixture(t, 0, 50, 51, 70)
+	f.runOutage(10*time.Second, false)
+	dialCount := len(f.dialedIndexes)
+	f.HandleClose(f.now, 0, 1)
+	f.advanceTime(300 * time.Millisecond)
+	require.GreaterOrEqual(t, len(f.dialedIndexes), dialCount+4)
+}
+
+func TestRecoveredWorkerDialsAgainWhenItsGuardStalls(t *testing.T) {
+	f := newCellFixture(t, 0, 50, 51, 70)
+	f.beginHeartbeats()
+	for index := 97; index < 100; index++ {
+		f.HandleDialFailure(f.now, index, true)
+	}
+	for range 10 { // The guards have recovered, and answer in time for 2 s.
+		require.True(t, f.HandleAnswer(0, 1))
+		f.advanceTime(200 * time.Millisecond)
+		f.beginHeartbeats()
+	}
+	dialCount := len(f.dialedIndexes)
+	f.advanceTime(2 * time.Second) // Its guard is partitioned.
+	require.Greater(t, len(f.dialedIndexes), dialCount)
+}

@@ -18,8 +18,8 @@ const (
 	stallValidity      = 450 * time.Millisecond
 	stalledSearchDelay = 2500 * time.Millisecond
 	// Handshakes beyond fastHandshake show busy guards, whose answers are late too. slowdownFactor times the excess
-	// then delays each dial, up to maxSlowdown, and decays with each answer.
-	fastHandshake, maxSlowdown           = 20 * time.Millisecond, 600 * time.Millisecond
+	// then delays each dial, up to maxSlowdown, with which several still fit in a lease. It decays with each answer.
+	fastHandshake, maxSlowdown           = 20 * time.Millisecond, 2 * dialInterval
 	slowdownFactor, slowdownDecayDivisor = 4, 32
 	// Handshakes that time out on busyGuardCount guards, each within busyDelay of the last, stop all dials for
 	// busyDelay, provided that an open connection will show when the guards have recovered.
@@ -31,8 +31,8 @@ const (
 
 // dialBudget paces one kind of dial.
 type dialBudget struct {
-	// spentCount rises with each dial, and falls with each late answer and each refused dial, which costs no handshake.
-	// A timely answer clears it.
+	// spentCount rises with each dial, and falls with each refused dial, which costs no handshake.
+	// An answer clears it, and so does a connection that its guard closes.
 	spentCount int
 	dialedAt   time.Duration
 }
@@ -73,6 +73,8 @@ type preference struct {
 	// startDialAt and startInterval pace the dials before the first answer.
 	startDialAt, startInterval time.Duration
 }
+
+func (p *preference) restoreBursts() { p.preferredBudget.spentCount, p.searchBudget.spentCount = 0, 0 }
 
 func (p *preference) recordHandshake(duration time.Duration) {
 	p.handshakes = append(p.handshakes[max(len(p.handshakes)+1-busyGuardCount, 0):], duration)
