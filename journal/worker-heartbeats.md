@@ -27,9 +27,12 @@ so it is far harsher than separate machines. One run each:
 | Slow dials before the first answer, and after slow handshakes | Started. Collapsed after the pause |
 | Silent connections stay open until replaced | About 10% of the heartbeats were answered, without recovery |
 | No dial for 8 s after failed handshakes on three guards | Recovered after about 20 s, with nearly all leases lost |
-| **Only timeouts count for that, and only three slow handshakes in a row slow the dials** | Needed for a restart of all guards, and by the simulation. No recovery within 28 s, on cores that other tests shared |
+| Only timeouts count for that, and only three slow handshakes in a row slow the dials | Needed for a restart of all guards, and by the simulation. No recovery within 28 s, on cores that other tests shared |
+| **Any answer or closed connection ends the backoff** | A longer backoff cost a healthy worker its lease in 1 of 3,000 simulated runs. It starts, but had not recovered 28 s after the pause: a known issue |
 
 **Wrong guess: that four guards are enough.** A worker must keep its lease if any guard can relay for it, and it cannot tell busy guards from failed ones. So it searches five more at full speed, and then slows down.
+
+Every backoff that ended the storm also risked a lease. The guards know when they are busy, so limiting their concurrent handshakes is the next thing to try.
 
 **Cost.** About 830 lines added and 260 deleted. In a cluster of several cells, a worker that reaches the leader only through a guard outside its first nine can lose its lease until the search finds that guard.
 A worker that is configured with other guards than its cell's makes one more handshake as it starts.
