@@ -120,7 +120,7 @@ func (s *Server[C]) isControlStalled(now protocol.Time) bool {
 	for _, peer := range peers {
 		if status := s.process.GetLinkStatus(peer); isCurrent(status.CatalogTime) {
 			return false
-		} else if !status.IsSilent {
+		} else if !status.IsSilent && !status.IsOutdated {
 			stalledCount++
 		}
 	}

@@ -27,12 +27,16 @@ type PeerLink[C Conn] struct {
 	conn            atomic.Pointer[C]
 	unansweredCount atomic.Int32
 	lastStatus      atomic.Pointer[LinkStatus] // from the last pong
+	// statusAge counts the pings since lastStatus. Unlike unansweredCount, an announcement does not reset it.
+	statusAge atomic.Int32
 }
 
 // LinkStatus is what the pongs on a PeerLink show.
 type LinkStatus struct {
 	// IsSilent is true without a connection, or after silentPingCount unanswered pings.
 	IsSilent bool
+	// IsOutdated is true if silentPingCount pings have followed the fields below, as when only announcements arrive.
+	IsOutdated bool
 	// The fields below are those of the peer's last protocol.Pong. They are immutable.
 	CatalogTime protocol.Time
 	HasGateway  bool
@@ -47,6 +51,7 @@ func (l *PeerLink[C]) GetStatus() LinkStatus {
 		status = *lastStatus
 	}
 	status.IsSilent = l.conn.Load() == nil || l.unansweredCount.Load() >= silentPingCount
+	status.IsOutdated = l.statusAge.Load() >= silentPingCount
 	return status
 }
 
@@ -69,6 +74,7 @@ func (l *PeerLink[C]) HandleConnect(now time.Duration, conn C) {
 func (l *PeerLink[C]) HandlePong(pong *protocol.Pong) {
 	l.unansweredCount.Store(0)
 	if pong.Sent != 0 {
+		l.statusAge.Store(0)
 		l.lastStatus.Store(&LinkStatus{
 			CatalogTime: pong.CatalogTime, HasGateway: pong.HasGateway,
 			SilentPeers: slices.Clone(pong.SilentPeers), Routes: slices.Clone(pong.Routes),
@@ -85,6 +91,7 @@ func (l *PeerLink[C]) SendPing(now time.Duration) {
 	if !isConnected {
 		return
 	}
+	l.statusAge.Add(1)
 	unansweredCount := l.unansweredCount.Add(1)
 	if unansweredCount > maxUnansweredPings {
 		conn.Close()

@@ -1,0 +1,45 @@
+package routing
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/net/codec"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
+
+type discardingConn struct{}
+
+func (discardingConn) Enqueue(protocol.Frame, codec.Codable) {}
+func (discardingConn) Send(protocol.Frame, codec.Codable)    {}
+func (discardingConn) Flush()                                {}
+func (discardingConn) Close()                                {}
+
+// onePeerProcess has one peer, which it reaches through link.
+type onePeerProcess struct {
+	ServerProcess
+	link PeerLink[discardingConn]
+}
+
+func (*onePeerProcess) ListPeers() []protocol.MemberID               { return []protocol.MemberID{2} }
+func (p *onePeerProcess) GetLinkStatus(protocol.MemberID) LinkStatus { return p.link.GetStatus() }
+
+// A guard that cannot send still receives its peers' announcements, which are pongs without Sent.
+func TestOnlyAnsweredPingsShowAStalledControlGroup(t *testing.T) {
+	for _, isAnswered := range []bool{true, false} {
+		process := new(onePeerProcess)
+		server := NewServer[discardingConn](1, process)
+		process.link.HandleConnect(time.Second, discardingConn{})
+		for range silentPingCount {
+			process.link.SendPing(time.Second)
+			var pong protocol.Pong
+			if isAnswered {
+				pong.Sent = time.Second
+			}
+			process.link.HandlePong(&pong)
+		}
+		require.Equal(t, isAnswered, server.isControlStalled(protocol.Time(0).Add(time.Minute)))
+	}
+}
