@@ -138,6 +138,7 @@ await test("a dead learner and a silent gateway show as warnings", async () => {
   try {
     await waitForText("#warnings", /gateway-1; .*floorguard gateway retire/);
     await waitForText("#tiles", /Floor missed\s*[\d,]+\?/);
+    await waitForText("#events tr", 'gateway "gateway-1" sends no counts');
   } finally {
     process.kill(gatewayPid, "SIGCONT");
   }
