@@ -24,6 +24,7 @@ The kernel has 46 to 49%, and no function in user space has 2%. On 32 cores a re
 A refusal from the head is one read and one write, which are three quarters of its 20 µs.
 
 T5 allows 45 µs for a gateway and the guards together, and the guards take 21 to 30. That leaves the gateway its kernel time and nothing else, so **T5 is out of reach over HTTP/1.1 on loopback.**
+In three alternated runs of `bin/peers`, gateways took 38 to 40 µs and guards 46 to 47, against 83 to 90 for nginx and Redis. That ratio of 1.0 was 0.75 on 0.3.0; the guards rose most, probably because they no longer pace while cores are idle.
 
 ## What did not help
 
@@ -58,9 +59,19 @@ A shortened `corvane-overload.yaml` on 32 cores, one run each:
 | The same with 200 connections | 11% | Void; 145 missed floors |
 | That balancer over HTTP/2, ticks of 0.5 ms | 7% | Valid; no missed floor; 93.7% on time |
 
-The late requests were those of the step, so the balancer now also reserves a generator's planned load a second ahead.
-Even with nearly all best-effort requests refused, this load needs 28 of the 32 cores. **A tenth of steal therefore still voids it over HTTP/1.1.**
+I took the late requests for those of the step, so the balancer also reserves a generator's planned load a second ahead. **The valid run did not repeat.** At full length, with that reservation and newer controllers:
+
+| Variant | Steal | Missed floors; on time | Verdict |
+|---|---|---|---|
+| As above | 3%, 3% | 381, 251; 66%, 73% | Void twice |
+| Also ticks of 2 ms from 20,000 requests/s, and one of the guards' cores shared at saturation | 2%, 0% | 312, 337; 59%, 70% | Void twice |
+
+The shared core was not kept. The reservation was never measured alone, and may do harm: it crowds the gateways before the step.
+With nearly all best-effort requests refused, this load needs 28 to 29 of the 32 cores, so any core that falls behind starts a storm; the largest tenant's three gateways were the worst in each run.
+**Over HTTP/1.1, twice the peak does not fit one such machine.** Separate client machines or HTTP/2 are the ways to measure it.
+
+Side by side in a scaled flood, ticks of 2 ms saved a generator 10%. A faster header parser with a memo of the last refusal saved 1.4%, and was not kept.
 
 **Failed:** at its descriptor limit, a generator first closed any idle connection for a new one. A stalled gateway then took the healthy ones' connections. Only those idle for 1 s are closed now.
 
-**Cost:** a generator of 5,000 requests/s or more reads a latency up to 1 ms too high, instead of 0.5.
+**Cost:** a generator reads a latency up to 1 ms too high from 5,000 requests/s, and 2 ms from 20,000, instead of 0.5.

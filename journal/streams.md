@@ -88,4 +88,6 @@ Twelve worker processes shared one core and 1,300 streams, four for each variant
 | Also `SO_RCVLOWAT` on a postponed socket, so that its tokens cause no events ([patch](../experiments/muted-sockets.patch)). **Not kept** | +19%, +36% |
 | One pass, and postponed sockets due on a grid of 20 ms. Not kept | -2% more |
 
+On an idle machine, a worker's core then carried 2,000 streams at 8.5 to 9 µs a token, with 22 ms added to the first token and 63 KiB a stream, if the mock server had two cores. With one, the mock is saturated below 90,000 tokens/s, and 120 to 160 ms are added.
+
 **Wrong guess: the events were the cost.** Their 7% of the profile fell to 2%, and alternated runs seemed to confirm a gain, because the saturated mock got cheaper. Side by side, the workers paid more; the reads' ACKs are the suspect.

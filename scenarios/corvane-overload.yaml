@@ -1,5 +1,6 @@
 # The cluster and the contracts of corvane.yaml at twice its peak, 360,000 requests/s, by best-effort load.
-# The classes have separate generators. It needs 32 cores and --generator-nice -10.
+# The classes have separate generators. It needs 32 cores and --generator-nice -10. Over HTTP/1.1 that is not enough:
+# give the generators other machines, or pass --protocol http2.
 cluster:
   gateways: 64
   workers: 2000
