@@ -34,5 +34,16 @@ so it is far harsher than separate machines. One run each:
 
 Every backoff that ended the storm also risked a lease. The guards know when they are busy, so limiting their concurrent handshakes is the next thing to try.
 
+With 20,000 connections, 12 guards and 4 shards on one 32-core machine, three alternating runs at 0 to 2% steal:
+
+| | Before | After |
+|---|---|---|
+| Start over 20 s | Collapsed at 13,700 to 15,100 connections | All connected |
+| Steady | 0 to 247 answers a second | 100,000, on 8.9 to 9.8 cores of guards: median 0.72 to 0.79, busiest 0.97 to 1.14 |
+| 5 to 8 s after the voters began a pause of 2 s | Still collapsed | Collapsed: 29 to 72 answers a second |
+
+Cores were idle in those collapses, and each emulator of 800 workers has one thread, so the emulators were probably saturated, and those phases say little about separate machines.
+With 24 guards and a start over 10 s, both the old build and an intermediate one collapsed at the start. The guards' 90 µs a heartbeat includes their idle load, and was not profiled.
+
 **Cost.** About 830 lines added and 260 deleted. In a cluster of several cells, a worker that reaches the leader only through a guard outside its first nine can lose its lease until the search finds that guard.
 A worker that is configured with other guards than its cell's makes one more handshake as it starts.
