@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -19,6 +20,8 @@ type resumer struct {
 	recoverer *recoverer
 	// resumeSequence is the batch that records this replica's resumption, or zero once the others are told.
 	resumeSequence uint64
+	// firstWallSecond is the Unix time at which this replica first could have resumed, or zero.
+	firstWallSecond int64
 }
 
 // IsResumable reports whether a group resumes by itself when all its voters have such a cause.
@@ -43,7 +46,7 @@ func (r *resumer) resumeRestoredGroup() {
 		return
 	}
 	others, isKnown := r.listOtherVoters()
-	if !isKnown {
+	if r.mayRepeatEpoch() || !isKnown {
 		return
 	}
 	term, isDeclared := r.term, r.recovery.cause == wal.CauseRestored
@@ -69,6 +72,16 @@ func (r *resumer) resumeRestoredGroup() {
 	for _, p := range r.listVoterPeers() {
 		p.resumedAttempt = p.attempt
 	}
+}
+
+// mayRepeatEpoch reports whether the lost history may have been resumed in the current second, which names the epoch.
+func (r *resumer) mayRepeatEpoch() bool {
+	if r.config.GetWallTime == nil {
+		return false
+	}
+	second := r.config.GetWallTime().Unix()
+	r.firstWallSecond = cmp.Or(r.firstWallSecond, second)
+	return second == r.firstWallSecond
 }
 
 // listOtherVoters returns the voters that must take part in a resumption from this log. isKnown is false if this

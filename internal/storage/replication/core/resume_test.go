@@ -98,3 +98,23 @@ func TestRestoredGroupResumesWithoutAVoterOnlyIfAllHostsWait(t *testing.T) {
 		require.Equal(t, test.isResumed, s.getLeader() != nil, "%+v", test)
 	}
 }
+
+func TestRestoresInQuickSuccessionHaveDifferentEpochs(t *testing.T) {
+	s := newSimulator(t, 1, 1, 0, core.Tuning{})
+	s.waitForLeader()
+	s.runFor(100 * time.Millisecond)
+	m := s.machines[0]
+	backup, backupIndex := m.disk.clone(), s.lastIndex
+	var previous protocol.ClusterEpoch
+	for range 3 {
+		m.crash()
+		maps.DeleteFunc(s.committed, func(index uint64, _ wal.Entry) bool { return index > backupIndex })
+		s.lastIndex, m.disk = backupIndex, backup.clone()
+		m.disk.state.Recovery = wal.CauseRestored
+		m.start()
+		s.waitForLeader()
+		epoch := protocol.GetTermEpoch(m.node.GetStatus().Term)
+		require.Greater(t, epoch, previous)
+		previous = epoch
+	}
+}
