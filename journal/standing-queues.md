@@ -65,7 +65,11 @@ One run of each setting, with logging, in phases of 5 to 7 s. Two other attempts
 | The contracts alone, on 20 cores | 1% | 90 | 99.95; one contract 99.84 | 115 | 0 |
 | The peak on 20 cores (void: the generators lagged) | 0 to 1% | 96, 98 | 62, 72 | Seconds | 78, 53 |
 
-**The goal of 99% at the peak is missed in one phase of two.** The deciding stage is 92% busy there, and the median delay of 16 ms is just under a flood's target of 17.6. So a backlog, once it has removed the allowance, ends slowly.
+The final build, without logging, ran `corvane.yaml` with phases of 10 s once, at 3 to 7% steal. It missed no floor, but **failed P7 for 8 contracts and completed only 149,000 to 161,000 requests/s**, with an added p99 of 103 to 138 ms.
+The former controllers passed three such runs at 1 to 6% steal, on other hosts, so the higher tolerance may cost deadlines. They were not alternated.
+`decisions --rate 1500000` was exact for the first time, in one run: 226,000 decisions/s, and no `guard_unavailable`.
+
+**The goal of 99% at the peak is missed.** The deciding stage is 92% busy there, and the median delay of 16 ms is just under a flood's target of 17.6. So a backlog, once it has removed the allowance, ends slowly.
 P7 held on real cores up to about 22 ms, but a higher target would break it in the simulation, whose p99.9 is up to 94 ms. A second shard, or a faster leader, is the remedy.
 
 With `cpusteal` and on 20 cores, nearly all best-effort requests are already refused from their heads, so no controller can do more. On 20 cores, generators (33 µs an attempt), gateways and workers then leave no idle time on their cores, and the largest contract's gateways starve.
