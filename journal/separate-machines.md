@@ -58,3 +58,20 @@ one. In the last run that phase's trip to the leader had a p99 of 74 ms, against
 One machine cannot say: there the cells share cores, caches and one disk, so each added cell changes the cost of the others' wake-ups. The smallest cluster that answers it has each role of each cell on machines of its own, 48 for 8 cells.
 
 Two runs of `cells-8.yaml` on one machine, beside a compilation and other clusters at a load average of up to 200, were void. Both missed floors, and the unsteered one also had 757 late resolutions and 11 dead workers that counted too long.
+Two more on an otherwise idle 32-core machine, at 16 to 26% steal, were void too, and missed no floor.
+
+**The answer is no.** `8bbdf8a5` on 48 machines with 2 cores, twice each. The guards' mean steal at the peak was 7 to 20%, with peaks of 36 to 64%. CPU time and segments are those of the machines, for a request at the peak.
+
+| Cells | Guard µs; segments | Gateway µs; segments | Worker µs; segments | Added p50 / p99 | Missed floors | Contracts that missed P7 |
+|---|---|---|---|---|---|---|
+| 1, steered | 601, 670; 13.4, 13.8 | 316, 331; 18.6, 18.9 | 228, 224; 7.2, 7.6 | 16 / 69, 18 / 32 | 0, 0 | 0, 0 |
+| 2, steered | 705, 665; 16.2, 15.3 | 347, 345; 22.3, 21.5 | 282, 309; 9.2, 9.1 | 16 / 32, 17 / 31 | 0, 0 | 0, 0 |
+| 4, steered | 667, 678; 15.4, 16.0 | 383, 369; 22.1, 21.9 | 320, 341; 10.2, 10.6 | 27 / 116, 27 / 102 | 0, 0 | 28, 1 |
+| 8, steered | 762, 708; 22.1, 19.9 | 363, 367; 22.9, 22.9 | 342, 349; 11.1, 11.2 | 29 / 725, 33 / 179 | 1, 0 | 51, 27 |
+| 1, unsteered | 631, 599; 15.4, 12.5 | 318, 304; 19.3, 17.0 | 253, 237; 7.6, 6.7 | 14 / 52, 22 / 65 | 0, 0 | 0, 0 |
+| 2, unsteered | 860, 736; 22.5, 19.9 | 362, 307; 22.4, 20.5 | 287, 251; 8.0, 8.2 | 23 / 40, 32 / 138 | 0, 0 | 0, 1 |
+| 4, unsteered | 863, 939; 27.0, 29.1 | 374, 376; 21.7, 21.8 | 295, 306; 8.7, 8.4 | 39 / 117, 40 / 146 | 0, 2 | 0, 0 |
+| 8, unsteered | 979, 890; 36.2, 31.9 | 378, 406; 23.8, 24.6 | 326, 321; 9.9, 10.1 | 50 / 167, 50 / 129 | 1, 4 | 72, 2 |
+
+Steered, from 1 to 8 cells, a guard's CPU time grows by 16% and its segments by 54%; a gateway's by 13% and 22%; a worker's by 53% and 51%. Every missed floor was in the zone's loss, and none was traced.
+P2 to P6 held in all 16 runs. The full 1.8M requests/s was therefore not run.

@@ -93,3 +93,18 @@ A starved shard's 429 answers were suspected to be in-floor. Its Poisson arrival
 - Under a flood, best-effort work gets 0 to 5 points less of the room (simulated).
 - A conforming burst beyond a gateway's usual share needs spare credit, or more round trips.
 - When cores are withheld suddenly, shedding starts up to 0.1 s later.
+
+## Beside 0.3.1
+
+`corvane.yaml` with phases of 12 s and `--generator-nice -10` on one 32-core machine, alternated. Ranges cover the four phases at full load.
+
+| Build | Steal | Completed, thousands/s | On time, % | Added p50; p99, ms | Missed floors | Verdict |
+|---|---|---|---|---|---|---|
+| 0.3.1 | 0-2% | 178-179 | 99.71-99.98 | 30-39; 103-185 | 0 | P7 failed for 9 contracts |
+| `8bbdf8a5` | 1-3% | 136-145 | 99.51-99.99 | 42-47; 106-191 | 0 | P7 failed for 1 |
+| 0.3.1 | 12-14% | 27-46 | Under 1 | Seconds | 2,129 | Void |
+| `8bbdf8a5` | 4-10% | 11-60 | 0-10 | Seconds | 1,757 | Void; 21 late resolutions |
+| 0.3.1 | 8-9% | 34-83 | 0-8 | Seconds | 1,962 | Void |
+| `8bbdf8a5` | 8-12% | 0-48 | 0-13 | Seconds | 1,929 | Void; 95 late resolutions, 9 false shortfalls |
+
+In the four void runs the generators ran out of ports. The new build does not leave that state either, and completes less in it.

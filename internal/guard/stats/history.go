@@ -136,7 +136,7 @@ type tenantRow struct {
 // TakeSample returns the counts since its last call, or nil if the log has not advanced.
 func (c *Collector) TakeSample(state *ledger.Ledger, gateways catalog.Gateways) *Sample {
 	start := max(c.pending.start, c.StartTime)
-	if state.Time <= start {
+	if start == 0 || state.Time <= start {
 		return nil
 	}
 	sample := &Sample{interval: Interval{Start: start, Duration: state.Time.Sub(start), Latency: c.SumRequests().Latency}}

@@ -76,3 +76,11 @@ func TestHistoryMarksASilentGatewayAndOmittedTenants(t *testing.T) {
 	require.Contains(t, interval.Tenants, protocol.TenantID(1), "it missed its floor")
 	require.NotContains(t, interval.Tenants, protocol.TenantID(2), "its first counts are lost")
 }
+
+func TestFirstSampleOfANewShardStartsAtItsFirstEntry(t *testing.T) {
+	r := newReplica(t) // A new guard has no StartTime, and an empty ledger no time.
+	history := &stats.History{Step: 30 * time.Second}
+	r.advance(10 * time.Second)
+	r.addSample(history)
+	require.Equal(t, 10*time.Second, history.Intervals[0].Duration)
+}

@@ -157,6 +157,7 @@ func (c *Collector) Apply(state *ledger.Ledger, next record.Record) error {
 	case *record.Gateway:
 		c.gateway = next.Incarnation
 		c.rates.advanceTo(state.Time)
+		c.pending.start = cmp.Or(c.pending.start, state.Time) // An empty ledger has no time.
 		c.coverage.ObserveGateway(next.Incarnation, state.Time.Window())
 	case *record.Counts:
 		c.addGatewayCounts(state, &next.Counts)
