@@ -108,3 +108,16 @@ A starved shard's 429 answers were suspected to be in-floor. Its Poisson arrival
 | `8bbdf8a5` | 8-12% | 0-48 | 0-13 | Seconds | 1,929 | Void; 95 late resolutions, 9 false shortfalls |
 
 In the four void runs the generators ran out of ports. The new build does not leave that state either, and completes less in it.
+
+## Beside the former controllers
+
+The same scenario with default flags, alternated. No run missed a floor or collapsed, so the generators' priority probably caused the collapses above; that was not tested on one host.
+
+| Build | Steal | Completed, thousands/s | On time, % | Added p50; p99, ms | Verdict |
+|---|---|---|---|---|---|
+| `a90b6a8e` | 3-9% | 121-132 | 97.57-99.98 | 37-46; 143-474 | P7 failed for 37 contracts |
+| `d1e06777` | 1-2% | 170-179 | 99.95-100 | 33-42; 65-97 | Passed |
+| `a90b6a8e` | 1-2% | 150-154 | 99.91-100 | 31-39; 87-156 | P7 failed for 3 |
+| `d1e06777` | 6-19% | 104-155 | 93.69-100 | 43-79; 92-540 | Void |
+| `a90b6a8e` | 5-13% | 124-139 | 99.52-100 | 36-50; 119-203 | P7 failed for 4 |
+| `d1e06777` | 0-1% | 177-180 | 100 | 30-37; 61-81 | Passed |
