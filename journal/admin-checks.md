@@ -2,8 +2,8 @@
 
 ## Problem
 
-A change without a fencing token was ordered by its arrival, so a delayed `apply --prune` deleted a later tenant ([test](bug-late-change-without-token.md)).
-A guard without a majority served `/v1/status` and `/v1/node` to a revoked token ([test](bug-isolated-guard-accepts-revoked-token.md)).
+A change without a fencing token was ordered by its arrival, so a delayed `apply --prune` deleted a later tenant ([test](bugs/late-change-without-token.md)).
+A guard without a majority served `/v1/status` and `/v1/node` to a revoked token ([test](bugs/isolated-guard-accepts-revoked-token.md)).
 
 ## Fencing
 

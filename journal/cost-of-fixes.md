@@ -13,4 +13,4 @@
 No difference in speed shows. No run of the peak failed another promise than P7, and none of c565f56 passed.
 
 At `--rate 560000`, 1f7e783 and bae9dfe both left requests unanswered in 3 of 3 runs. bae9dfe decided fewer, but its run is not comparable:
-see `bug-benchmark-workers-reconnect.md`.
+see `bugs/benchmark-workers-reconnect.md`.

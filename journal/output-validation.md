@@ -9,7 +9,7 @@ Nine known issues were billed outputs that violated their schema, and six more k
 
 1. **Validate** each finished choice and strict tool call against the original, with `santhosh-tekuri/jsonschema` and `regexp2`.
 2. **Generate** the server's copy in a subset, instead of predicting what the server does with the tenant's text. What is outside the subset is left out and only validated.
-   Validation makes this safe. The [earlier rewrites](bug-schema-rewrites-changed-valid-outputs.md) had to be exact, and were undone for that reason.
+   Validation makes this safe. The [earlier rewrites](bugs/schema-rewrites-changed-valid-outputs.md) had to be exact, and were undone for that reason.
 
 ## Options
 

@@ -1,6 +1,6 @@
 # Overload at the leader: a gate for each contract, and the leader's credit
 
-Figures are measured unless they say "simulated". `credit-and-weights.md` and `bug-overloaded-shard.md` have the earlier designs.
+Figures are measured unless they say "simulated". `credit-and-weights.md` and `bugs/overloaded-shard.md` have the earlier designs.
 
 ## The problem
 

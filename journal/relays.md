@@ -78,4 +78,4 @@ The generator also shares connections among tenants, as a proxy does, so their p
 | A node answers `/metrics` uncompressed, after a random delay of up to 500 ms | 79, 97.5, 100% | 628, 221, 26 |
 
 So the scrapes are the likely cause on one machine. In a profile they took about 2 cores for 0.3 s, of the 2 that were idle, and the gateways run at nice 10 there. Spreading them did not help, and nothing was adopted.
-This does not explain the runs on separate machines, nor the floors that a step missed there. `bug-flood-on-saturated-cores.md` has a later form of the shedding above, which has not run with many gateways.
+This does not explain the runs on separate machines, nor the floors that a step missed there. `bugs/flood-on-saturated-cores.md` has a later form of the shedding above, which has not run with many gateways.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-llama.cpp does not stop a closed unary request, so preemptible ones ran as streams and were rebuilt. A stream lacks bytes and logprobs, and four known issues remained after three repairs ([bug-rebuilt-unary-response.md](bug-rebuilt-unary-response.md)).
+llama.cpp does not stop a closed unary request, so preemptible ones ran as streams and were rebuilt. A stream lacks bytes and logprobs, and four known issues remained after three repairs ([bugs/rebuilt-unary-response.md](bugs/rebuilt-unary-response.md)).
 
 ## Design
 

@@ -20,8 +20,8 @@ restore loses those. The restore procedure has the operator repeat drains while 
 
 | Lead | Result |
 |---|---|
-| Queued requests end long after `queue_timeout` | Reproduced and fixed: `bug-wait-on-workers-outlasts-queue-timeout.md` |
-| A new leader does not restore which jobs are demoted | In one run, 11 streams completed although their floor was lowered, the leader killed and the floor restored. Workers did keep every demotion for good, which is fixed: `bug-demotion-outlasts-its-cause.md` |
+| Queued requests end long after `queue_timeout` | Reproduced and fixed: `bugs/wait-on-workers-outlasts-queue-timeout.md` |
+| A new leader does not restore which jobs are demoted | In one run, 11 streams completed although their floor was lowered, the leader killed and the floor restored. Workers did keep every demotion for good, which is fixed: `bugs/demotion-outlasts-its-cause.md` |
 | Tickets that were never dispatched get `worker_lost` | It repeats, and breaks no promise. With all gateways and guards killed under load, and the workers stopped before the guards returned, 28 tickets got `worker_lost`, each with a committed assignment. With the workers kept, none did: they fenced 14 assignments, whose IDs stayed free. Only the gateway and the worker know whether an assignment was dispatched. With both gone, freeing the ID could run a request twice (P5) |
 
 ## Leads that have not been tried

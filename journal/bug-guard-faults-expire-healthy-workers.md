@@ -1,23 +1,0 @@
-# Repeated guard faults can expire healthy workers
-
-- **Found by:** a review (by a model) of `simulation.md`, bug 10, and then the simulation's `-stress`: 1 of 5,000 seeds. It was not shown on processes.
-- **Symptom:** In seed 2827, the only guard stops three times in 2 s, and is then cut off from the workers. It expires two of three healthy workers, and reports a shortfall.
-- **Cause:** Silence accumulates across leaderships. Those workers sent no heartbeat in a leadership of 0.7 s, although no partition affected them; why they had not reconnected was not traced.
-  The partition added 0.7 s. No gap in the log reached the 1 s after which workers get time to reconnect.
-- **Fix:** None was attempted here. `simulation.md` records the earlier attempts: a longer grace would keep a dead worker for over 2 s.
-- **Cost:** None.
-- **Test:** `TestRepeatedGuardFaultsExpireNoHealthyWorker` is expected to fail. The failing seeds change with the simulated traffic: a later run failed 2 of 9,000, and both were traced.
-  In one, the only guard that the worker reached for most of its lease could not forward to the leader. In the other, all six guards restarted twice in 1 s, and the two that the worker then reached gave it no answer;
-  its heartbeat reached the leader 4 ms after the expiry. In both, the leader had heard nothing for a whole lease, as from a dead worker.
-
-## Closed as a limit
-
-In every traced failure, no leader had heard the worker for a whole lease. The leaders' input then equals that for a dead worker, which must expire within 2 s across any number of elections, so no rule in the
-leader can separate them. Three changes were considered, and none was built: a lease clock that stops at each election breaks that bound; heartbeats to all guards multiply their traffic by the count of guards; and a probe
-from the leader shortens the search for a route, but fails under the same faults. The last two would lower the rate, not remove the case.
-`TestRepeatedGuardFaultsExpireOnlyAWorkerThatIsUnheardForALease` replaces the search through 10,000 seeds. Under seeded elections it requires that 0.8 s of silence never expires a worker, that 2 s always does, and that
-the next heartbeat restores it.
-
-A later `-stress` run failed 1 of 1,500 seeds (2602). The only guard paused, lost power twice, and was then cut off. Two workers kept a half-open connection until their 700 ms timeout, and
-no heartbeat of theirs arrived for 1.5 s. A shorter timeout would probably lower the rate, at the price of more handshakes in each outage.
-With that timeout at 450 ms, seed 2602 passes, but the same 1,500 seeds (2000 to 3499) still have one failure, seed 2985, which was not traced. So the timeout is unchanged.
