@@ -757,3 +757,56 @@ Measured on a 32-vCPU AMD EPYC guest that was shared with other work.
 | P7 | Requests that start on a worker between its slowdown and the first sign of it can be late, because a started request is never moved. On a model server without `--backend-stream-unary`, that interval is a whole execution time for unary requests | Simulation of `slow-workers.yaml`: in 4.1% of runs with one shard and 16% with four; at most 0.4% with visible tokens |
 | P7 | With a 25 ms commit, a few requests can be late, mostly when the floors are 75% of the capacity and a contract starts to send 10 s requests without `max_tokens` | Simulation, in 1 or 2 of 80 runs of that case |
 | P1, P7 | If most guards' clocks step forward by over 30 minutes, open tickets fail with `timeout`, and in-floor requests are refused for up to 250 ms | Failures; extrapolated from steps of 2 and 10 minutes in a build that applied those at once |
+
+## The manual's figures of 0.2.0 and 0.3.0, as at `e39ed375`
+
+### Overload and the learner
+
+Measured on 0.2.0, on 4 cores unless stated. No run missed a floor. *Useful work* is the share of slot time that produced a delivered completion.
+
+| Scenario | Load | Result |
+|---|---|---|
+| `latency/flood` | 5 times the capacity | 100% on time; 92 to 96% useful work |
+| `latency/flood-large`, 32 vCPUs, on 0.3.0 | 300,000 attempts/s, then 1 GB/s of bodies | 100% on time in three runs |
+| `latency/step-cancel-20ms`, `-never` | Idle floors step to full among 30 s requests | 100% on time; 87% useful work, or 72% if workers cannot cancel |
+| `learner/faults` | Overload with each learner fault | 100% on time; 94 to 96% useful work |
+| `learner/overload-2000-workers`, 5 cores of a shared machine, on 0.3.0 | Requests of 2 s overload 2,000 workers; six runs, three of them void because the generators lagged | 100% on time; 98.0 to 98.7% useful work with a healthy learner, and 97.7 to 98.7% with hostile ones. Each light tenant completes at least 99.6% |
+| `learner/unequal` | Workers whose speeds differ by 2.7 times | The learner cuts the p99 by 34 to 36% (0.4.0) |
+| `learner/trace` | The same, with traces from Microsoft's AzurePublicDataset (CC BY 4.0) | By 27 to 38% |
+| `learner/unequal-peak`, 32 vCPUs | The same at 180,000 requests/s | By 23 to 26% |
+
+### Many shards
+
+`shards/tenfold-nodes` has 640 gateways and 8 cells on 32 vCPUs, at 9,000 requests/s. It passed one run of three, [steered](../docs/scaling.md#cells) or not; the others had over 5% steal.
+Without steal a request took 1,630 µs of CPU time steered and 1,840 unsteered, against 2,500 on 0.3.1.
+
+With `shards/cells-1` to `cells-8` on up to 48 machines with 7 to 20% steal, steered, a request's CPU time grew from 1 to 8 cells by 16% on guards, 13% on gateways and 53% on workers.
+**Of eight runs with 4 or 8 cells, one passed**: six missed P7, and four missed 1 to 4 floors in a zone's loss. Seven of eight with 1 or 2 cells passed.
+
+These runs precede cells: one each, on machines about 3 ms apart with up to 60% steal. **None with 640 gateways passed.**
+
+| Load | Shards | Result |
+|---|---|---|
+| `bin/decisions`, without HTTP, on 0.2.0 | 8 | 1.8M decisions/s at a p99 of 115 ms, with exact counts |
+| `shards/tenfold`: 1.8M requests/s, 640 gateways, 2,048 cores | 12 | 1.5M/s admitted; P1 and P4 failed, and 20% were on time |
+| A tenth of that on 596 cores | 12 | P1 and P4 failed on one starved gateway machine; 97.5% were on time |
+
+### Other commands
+
+One run each, with `GOMAXPROCS=8` on a shared 32-vCPU machine. The log is generated: 100M records of 34M requests in one shard, read with `--data-dir` from the page cache
+(`go test -bench Queries ./internal/storage/audit -log-duration 190s -log-directory DIR` writes it). The last column is extrapolated from a running cluster's 26M records in 3 shards.
+
+| 100M records | Seconds | CPU-seconds | Memory | Seconds with `--cluster`, extrapolated |
+|---|---|---|---|---|
+| `audit verify` | 1 | 5 | 1.4 GB | 13, for three replicas |
+| `usage`, without rollups | 7 | 27 | 0.8 GB | 8 |
+| `report` | 10 | 31 | 0.8 GB | 10 |
+| `audit export` | 13 | 85 | 0.8 GB | |
+| `audit replay` | 25 | 84 | 1.0 GB | |
+
+These grow with the range: at 180,000 requests/s, a day's `report`, also with `--sla`, takes over an hour (extrapolated).
+On a running cluster on 5 cores, `usage` with rollups takes 0.2 to 0.4 s for 1.4M or 14M requests, and `audit export --request-id` 0.6 to 0.8 s. Both still read the control log and list every segment.
+Each guard spends 0.7 µs a request on rollups and filters.
+
+`apply` creates 4,000 tenants with 400 contracts in 0.2 s, and sets 4,000 contracts in 0.4 s. `bench pack` takes 5 s on each of three guards for 9M requests.
+`bench check` then takes 3 s; for those packs repeated to 109M requests, 31 s and 5.2 GB of memory.

@@ -1,5 +1,5 @@
 # The platform of corvane.yaml for 10 minutes on separate machines, with one process for each worker: see "Several
-# machines" in docs/bench.md. One contract in eight sends 2 KB bodies throughout. In two phases, part of the
+# machines" in scenarios/README.md. One contract in eight sends 2 KB bodies throughout. In two phases, part of the
 # best-effort load has 2 KB bodies or is streamed.
 cluster: {gateways: 64, workers: 2000, workers_per_process: 1, slots: 8, capacity_rps: 100, service_time_ms: 40}
 

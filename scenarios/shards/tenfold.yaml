@@ -1,5 +1,5 @@
 # Ten times corvane.yaml: 1.8M requests/s from 4,000 tenants, 400 of them assured, through 640 gateways to 20,000
-# workers. It needs many machines: see "Several machines" in docs/bench.md.
+# workers. It needs many machines: see "Several machines" in scenarios/README.md.
 cluster: {guards: 36, shards: 12, gateways: 640, workers: 20000, workers_per_process: 125, slots: 8, capacity_rps: 100, service_time_ms: 40}
 
 client: {generators: 1, connections: 12, drain: 10s}
