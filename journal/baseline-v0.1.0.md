@@ -19,3 +19,12 @@ the 32 cores at this rate, so it has little margin: at 350 requests/s a gateway,
 
 On a machine with a load average of 80 from other work, the same scenario was void (the generator lagged by seconds) and
 missed 41 tenant-seconds.
+
+## At the full peak, beside 0.3.1
+
+Each version's own `corvane.yaml` with phases of 12 s, alternately on one idle 32-core machine.
+
+| Version | Steal | Verdicts | Completed in a second of the peak | Generators' lag | Host CPU time |
+|---|---|---|---|---|---|
+| `ccf7eb6` | 1.6%, 0.1%, 0.1% | Three failed | 16,000 to 105,000 | 3 to 11 s within 24 s, so the offered load was not the scenario's | 2,000 to 3,030 s |
+| `7300bbd` | 0.6%, 0.1%, 1.9% | Passed, passed, failed | 168,000 to 188,000 | Up to 31 ms | 1,570 to 1,600 s |
