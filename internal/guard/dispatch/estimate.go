@@ -9,6 +9,8 @@ const (
 	untrainedLongTokens = 512
 	// Until then, each token of an embeddings request counts as at least untrainedInputSeconds.
 	untrainedInputSeconds = 0.004
+	// staleSeconds is the time without a job after which a refusal discards the pool's measurements.
+	staleSeconds = 10
 )
 
 // estimateJob sets the job's slots and its estimates.
@@ -69,7 +71,7 @@ func (p *pool) getLongestSeconds(job *Job, maxTokensPerSlot uint32) float64 {
 		return (p.cost.predict(size.PromptTokens, 0) + float64(otherTokens)*p.cost.predict(1, 0)) * p.cost.tailFactor
 	case job.MaxInputTokens != 0:
 		return float64(max(size.GetPrefillTokens(), 1)) * (p.prefillTokenTime + untrainedInputSeconds)
-	case p.pinsOnlyUnary && job.isUnaryGeneration() && maxTokensPerSlot != 0:
+	case p.isTimed && maxTokensPerSlot != 0:
 		return p.prefillTokenTime*p.countPrefillTokens(job) + p.unaryTokenTime*(float64(maxTokensPerSlot)+1)
 	default:
 		return 0
@@ -79,4 +81,18 @@ func (p *pool) getLongestSeconds(job *Job, maxTokensPerSlot uint32) float64 {
 // isNarrowed reports whether the job has fewer slots than it could use on w.
 func (j *Job) isNarrowed(w *worker) bool {
 	return uint32(j.slotCount) < min(j.Features.Size.GetSequences(), w.declaredSlots)
+}
+
+// discardStaleMeasurements is called for a job that is too long to be lent a slot. If measurements from an overload
+// refuse every job, no completion corrects them. So an idle pool returns to the workers' declared times.
+func (p *pool) discardStaleMeasurements(now protocol.Time) {
+	isIdle := p.counts == [rankCount]int32{} && getSecondsBetween(p.lastCompletion, now) >= staleSeconds
+	if p.completionCount == 0 || !isIdle {
+		return
+	}
+	p.completionCount, p.overhead = 0, min(p.overhead, initialOverhead)
+	if p.isTimed {
+		p.cost.sampleCount = 0
+	}
+	p.updateLimits()
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
@@ -34,4 +35,41 @@ func TestLendingFollowsTheCancelDelay(t *testing.T) {
 		submitted := s.Submit(testEpoch, newJob(bestEffortTenant, testEpoch))
 		assert.Equal(t, step.expected == "", submitted.Placement.Worker != 0, "cancel delay %s", step.cancelDelay)
 	}
+}
+
+// newTimedScheduler has one worker, all of whose slots are the reserve. It declares 2 ms for each token.
+func newTimedScheduler(cancelDelay time.Duration) *Scheduler {
+	s := newNonPreemptiveScheduler()
+	entry := s.inventory.catalog.Workers.ToSlice()[0]
+	entry.CancelDelay, entry.UnaryTokenTime = cancelDelay, 2*time.Millisecond
+	applyChange(s, testEpoch, catalog.Change{Workers: []catalog.Worker{entry}})
+	return s
+}
+
+func newFourTokenJob(now protocol.Time) *Job {
+	job := newJob(bestEffortTenant, now)
+	job.Features.Size.MaxTokens = 4
+	return job
+}
+
+func TestShortRequestIsLentWhateverTheCancelDelay(t *testing.T) {
+	for _, cancelDelay := range []time.Duration{fastCancel, time.Second, neverCancels} {
+		assert.True(t, newTimedScheduler(cancelDelay).Submit(testEpoch, newFourTokenJob(testEpoch)).Admitted, cancelDelay)
+	}
+}
+
+func TestMeasurementsOfAnOverloadDoNotStopLendingForever(t *testing.T) {
+	s, now := newTimedScheduler(fastCancel), testEpoch
+	for range 4 * trainedSampleCount {
+		job := newJob(assuredTenant, now)
+		job.Features.Size.MaxTokens = 4
+		require.NotZero(t, s.Submit(now, job).Placement.Worker)
+		now = now.Add(time.Second)
+		s.Finish(now, job, &protocol.Outcome{Execution: 500 * time.Millisecond, CompletionTokens: 4})
+		s.Tick(now)
+	}
+	require.False(t, s.Submit(now, newFourTokenJob(now)).Admitted)
+	now = now.Add(staleSeconds * time.Second)
+	s.Submit(now, newFourTokenJob(now))
+	require.True(t, s.Submit(now, newFourTokenJob(now)).Admitted)
 }

@@ -26,6 +26,8 @@ type cancellation struct {
 	hasNonPreemptive, isAllNonPreemptive bool
 	// pinsOnlyUnary is set with hasNonPreemptive if each such worker has it.
 	pinsOnlyUnary bool
+	// isTimed is set with hasNonPreemptive if each such worker has a unaryTokenTime.
+	isTimed bool
 	// limitsStreamPrompts is set if maxSharedPromptTokens also applies to streams.
 	limitsStreamPrompts bool
 	// maxSharedPromptTokens, unless 0, is the longest best-effort prompt that may share a worker. Some workers read
@@ -106,19 +108,20 @@ func (p *pool) countPrefillTokens(job *Job) float64 {
 
 // classifyWorkers sets p.cancellation, and each worker's part of it.
 func (p *pool) classifyWorkers() {
-	c := cancellation{isAllNonPreemptive: len(p.workers) > 0, pinsOnlyUnary: true}
+	c := cancellation{isAllNonPreemptive: len(p.workers) > 0, pinsOnlyUnary: true, isTimed: true}
 	for _, w := range p.workers {
 		w.pinsOnlyUnary = w.unaryTokenTime != 0 && !w.isCancelTooSlow()
 		w.nonPreemptive = w.pinsOnlyUnary && p.minDeadline > 0 || w.isCancelTooSlow()
 		c.hasNonPreemptive = c.hasNonPreemptive || w.nonPreemptive
 		c.isAllNonPreemptive = c.isAllNonPreemptive && w.nonPreemptive
 		c.pinsOnlyUnary = c.pinsOnlyUnary && (w.pinsOnlyUnary || !w.nonPreemptive)
+		c.isTimed = c.isTimed && (w.unaryTokenTime != 0 || !w.nonPreemptive)
 		c.unaryTokenTime = max(c.unaryTokenTime, w.unaryTokenTime.getSeconds())
 		c.prefillTokenTime = max(c.prefillTokenTime, w.prefillTokenTime.getSeconds())
 		cancelsStreamPrompts := w.prefillTokenTime == 0 || w.unaryTokenTime != 0 && w.cancelDelay >= 0
 		c.limitsStreamPrompts = c.limitsStreamPrompts || !cancelsStreamPrompts
 	}
-	c.pinsOnlyUnary = c.pinsOnlyUnary && c.hasNonPreemptive
+	c.pinsOnlyUnary, c.isTimed = c.pinsOnlyUnary && c.hasNonPreemptive, c.isTimed && c.hasNonPreemptive
 	if c.prefillTokenTime > 0 && p.minDeadline > 0 {
 		c.maxSharedPromptTokens = uint32(min(max(p.getMaxCancelDelay()/c.prefillTokenTime, 1), math.MaxUint32))
 	}

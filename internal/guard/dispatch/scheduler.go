@@ -153,6 +153,9 @@ func (s *Scheduler) decideBestEffort(now protocol.Time, job *Job, w *worker, res
 	}
 	switch {
 	case !hasRoom:
+		if job.mayPinSlots() {
+			p.discardStaleMeasurements(now)
+		}
 		*result = (SubmitResult{ShedFor: shedFor})
 		if job.Proposal.Present && job.Proposal.Admit {
 			result.Override = protocol.OverrideNoCapacity

@@ -1,6 +1,6 @@
 // Package backend is the executor that forwards jobs to an OpenAI-compatible model server.
 //
-// The agent first learns its server (profile.go, canceldelay.go). From then on a job's failure or
+// The agent first learns its server (profile.go, canceldelay.go, timings.go). From then on a job's failure or
 // silence only prompts a probe, and the probe decides whether the worker is available (monitor.go).
 // Each job is also judged by its own progress (lostcalls.go).
 package backend
@@ -45,6 +45,8 @@ type Backend struct {
 	ollamaAliases sync.Map
 	// checkedAdapters has, by an adapter's name, the profile with which checkAdapter last passed.
 	checkedAdapters sync.Map
+
+	timings
 
 	// The driver protects the fields below.
 	calls map[*call]struct{} // the open requests

@@ -29,52 +29,58 @@ const (
 
 // updateCancelDelay measures the cancel delay and the PrefillTokenTime if the worker has no job, and declares them to
 // the guards. The caller has reserved one slot. After a failed measurement the declared delay remains.
-func (b *Backend) updateCancelDelay(ctx context.Context, p *profile) {
+func (b *Backend) updateCancelDelay(ctx context.Context, p *profile, probeLatency time.Duration) {
 	var isIdle bool
 	b.driver.Update(func(protocol.Time, *core.Host) { isIdle = b.worker.GetUsedSlots() == 1 })
 	if !isIdle {
 		return
 	}
-	isMeasured := b.config.MeasureCancelDelay && p.endpoint != protocol.EndpointEmbeddings && b.declareCancelDelay(ctx, p)
-	var delay, prefillTokenTime time.Duration
+	isMeasured := b.config.MeasureCancelDelay && p.endpoint != protocol.EndpointEmbeddings
+	if isMeasured {
+		closeTime, stopsOnHalfClose := b.measureHalfClose(ctx, p)
+		if err := b.declareCancelDelay(ctx, p, stopsOnHalfClose); err != nil {
+			b.logger.Warn("cannot measure the cancel delay: set --cancel-delay", "error", err)
+			isMeasured = false
+		}
+		b.referenceLatency = probeLatency + closeTime
+	}
+	var delay time.Duration
 	b.driver.Update(func(protocol.Time, *core.Host) { delay = b.worker.CancelDelay })
 	switch {
 	case isMeasured && delay >= 0 && !p.isKnownToCancelPrompts():
-		prefillTokenTime = b.measureUncancellablePrefill(ctx, p, delay)
+		b.prompts = b.measureUncancellablePrefill(ctx, p, delay)
 	case p.progress == progressOllama, p.isLlamaCpp, p.usesLlamaCppServer() && delay < 0:
 		// The prompt of a unary request is known to delay all slots until its end, so none is closed to find that out.
-		prefillTokenTime = getPrefillTokenTime(b.measurePrefill(ctx, p))
+		b.prompts = b.measurePrefill(ctx, p, p.endpoint)
 	case p.usesLlamaCppServer():
 		// It reads a cancelled input to its end. Without --embeddings it refuses the first one, which gives 0.
-		embeddingProfile := *p
-		embeddingProfile.endpoint = protocol.EndpointEmbeddings
-		prefillTokenTime = getPrefillTokenTime(b.measurePrefill(ctx, &embeddingProfile))
-	case !isMeasured:
+		b.prompts = b.measurePrefill(ctx, p, protocol.EndpointEmbeddings)
+	case isMeasured:
+		b.prompts = promptTiming{}
+	default:
 		return
 	}
-	b.driver.Update(func(_ protocol.Time, host *core.Host) { host.SetPrefillTokenTime(b.worker, prefillTokenTime) })
+	b.driver.Update(b.declarePrefillTokenTime)
 }
 
-// declareCancelDelay reports whether it could measure the delay.
-func (b *Backend) declareCancelDelay(ctx context.Context, p *profile) bool {
-	var halfCloseTimeout time.Duration
-	if b.checkHalfClose(ctx, p) {
-		halfCloseTimeout = b.config.StallTimeout
+func (b *Backend) declareCancelDelay(ctx context.Context, p *profile, stopsOnHalfClose bool) error {
+	m := &measurement{backend: b, profile: p}
+	if stopsOnHalfClose {
+		m.halfCloseTimeout = b.config.StallTimeout
 	}
-	m := &measurement{backend: b, profile: p, halfCloseTimeout: halfCloseTimeout}
 	delay, err := m.measureCancelDelay(ctx)
 	if err != nil {
-		b.logger.Warn("cannot measure the cancel delay: set --cancel-delay", "error", err)
-		return false
+		return err
 	}
 	// The server may still run the closed requests.
-	sleep(ctx, delay)
+	if !sleep(ctx, delay) {
+		return ctx.Err()
+	}
 	b.driver.Update(func(_ protocol.Time, host *core.Host) {
-		b.stopsOnHalfClose = halfCloseTimeout > 0
-		b.worker.MeasuredTokenTime = m.measuredTokenTime
+		b.stopsOnHalfClose = stopsOnHalfClose
 		host.SetCancelDelay(b.worker, delay)
 	})
-	return true
+	return nil
 }
 
 // measurement is the state that outlasts a load.

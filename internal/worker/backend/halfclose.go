@@ -9,11 +9,11 @@ import (
 // halfCloseTokens outlast a check, yet end soon on a server that ignores the half-close.
 const halfCloseTokens = 128
 
-// checkHalfClose reports whether the server ends a stream early once the client has ended its sending side.
+// measureHalfClose reports whether, and how soon, the server ends a stream once the client has ended its sending side.
 // Unlike a full close, that leaves the connection able to show when the server has noticed.
-func (b *Backend) checkHalfClose(ctx context.Context, p *profile) bool {
+func (b *Backend) measureHalfClose(ctx context.Context, p *profile) (closeTime time.Duration, isStopped bool) {
 	if p.progress == progressOllama {
-		return false // It could lose the slot; see ollamaStreamEnd.
+		return 0, false // It could lose the slot; see ollamaStreamEnd.
 	}
 	probe := b.buildProbe(p, halfCloseTokens, probeFields{"stream": true})
 	probe.halfCloseTimeout = trialTimeout
@@ -21,19 +21,23 @@ func (b *Backend) checkHalfClose(ctx context.Context, p *profile) bool {
 	start := time.Now()
 	ctx, halfClose := context.WithTimeout(ctx, trialTimeout)
 	defer halfClose()
-	var hasToken, hasFinished bool
+	var closedAt time.Time
+	var hasFinished bool
 	scanner := eventScanner{maxEventBytes: maxReplyBytes, handler: eventFunc(func(data []byte) error {
 		d, err := parseDocument(data)
 		estimate, finishReason := d.readFirstChoice()
 		hasFinished = hasFinished || isNormalFinish(finishReason)
-		if estimate > 0 {
-			hasToken = true
+		if estimate > 0 && closedAt.IsZero() {
+			closedAt = time.Now()
 			halfClose()
 		}
 		return err
 	})}
 	_, err := b.client.exchangeMessage(ctx, probe, scanner.scanInput)
-	return errors.Is(err, context.Canceled) && hasToken && !hasFinished && time.Since(start) < trialTimeout
+	if !errors.Is(err, context.Canceled) || closedAt.IsZero() || hasFinished || time.Since(start) >= trialTimeout {
+		return 0, false
+	}
+	return time.Since(closedAt), true
 }
 
 func isNormalFinish(finishReason string) bool { return finishReason != "" && finishReason != "abort" }

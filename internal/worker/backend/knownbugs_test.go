@@ -62,26 +62,6 @@ func TestSilentStreamOfLlamaCppStopsWithinTheCancelDelay(t *testing.T) {
 	})
 }
 
-func TestCancelDelayIsMeasuredAgainAfterALongOverload(t *testing.T) {
-	t.Parallel()
-	const reason, delay = "the cancel delay of the overload remains", 400 * time.Millisecond
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		var handler atomic.Value
-		handler.Store(serveSlots(delay, 0))
-		config := startMock(t, nil, map[string]http.HandlerFunc{probeRoute: func(w http.ResponseWriter, r *http.Request) {
-			handler.Load().(http.HandlerFunc)(w, r)
-		}})
-		config.MeasureCancelDelay = true
-		f := startFixture(t, config, 2, time.Hour)
-		initialDelay := f.backend.worker.CancelDelay
-		handler.Store(serveSlots(0, 0))
-		require.Eventually(t, func() (hasChanged bool) {
-			f.Update(func(protocol.Time, *core.Host) { hasChanged = f.backend.worker.CancelDelay != initialDelay })
-			return hasChanged
-		}, 10*time.Second, 10*time.Millisecond, reason)
-	})
-}
-
 func TestCachedPromptDoesNotHoldAClosedSlot(t *testing.T) {
 	t.Parallel()
 	const reason = "the slot is held for the time of an uncached prompt"

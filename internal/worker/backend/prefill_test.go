@@ -113,7 +113,7 @@ func TestProbesFindWhetherAClosedPromptIsReadToItsEnd(t *testing.T) {
 			writeFlushed(writer, "{}")
 		}
 		f := startFixture(t, startMock(t, nil, map[string]http.HandlerFunc{probeRoute: answerProbe}), 4, 0)
-		tokenTime := f.backend.measureUncancellablePrefill(t.Context(), f.backend.profile.Load(), 0)
+		tokenTime := f.backend.measureUncancellablePrefill(t.Context(), f.backend.profile.Load(), 0).getTokenTime()
 		if abortsPrefill {
 			require.Zero(t, tokenTime)
 		} else {

@@ -5,89 +5,122 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 const (
 	// A measured prompt doubles from minPromptWords until it takes targetPrefillTime, or has maxPromptWords.
-	minPromptWords    = 32
+	// A shorter one would miss the time of attention, which is quadratic.
+	minPromptWords    = 8
 	maxPromptWords    = 8192
 	targetPrefillTime = 300 * time.Millisecond
 	// minPrefillTime is the least time of the longest prompt that can be told from jitter.
 	minPrefillTime = 50 * time.Millisecond
+	// The first prompt that takes referencePrefillTime is short enough to be repeated beside jobs.
+	referencePrefillTime = 25 * time.Millisecond
+	referenceSampleCount = 4
 	// maxClosedPromptCount bounds the start-up time on a server that reads them all.
 	maxClosedPromptCount = 16
 	// wordBytes is the longest word, with its space, that a gateway counts as one token.
 	wordBytes = 6
 )
 
-// measureUncancellablePrefill returns protocol.Registration.PrefillTokenTime. It closes several long prompts. If the
-// next prompt then waits for much of their summed time, and not just for one batch, the server reads them to their end.
-func (b *Backend) measureUncancellablePrefill(
-	ctx context.Context,
-	p *profile,
-	cancelDelay time.Duration,
-) time.Duration {
-	wordCount, prefillTime := b.measurePrefill(ctx, p)
-	if prefillTime < minPrefillTime {
+// promptTiming is the time of a server's prompts. The zero value says that they delay no other job.
+type promptTiming struct {
+	endpoint protocol.Endpoint
+	// duration is the time that the longest prompt, of wordCount, adds to a probe.
+	wordCount int
+	duration  time.Duration
+	// referenceTime is the least latency of a prompt of referenceWords. duration shrinks with it.
+	referenceWords int
+	referenceTime  time.Duration
+}
+
+// getTokenTime returns protocol.Registration.PrefillTokenTime.
+func (t promptTiming) getTokenTime() time.Duration {
+	if t.wordCount == 0 {
 		return 0
+	}
+	return max(t.duration/time.Duration(t.wordCount), time.Microsecond).Round(time.Microsecond)
+}
+
+// measureUncancellablePrefill closes several long prompts. If the next prompt then waits for much of their summed time,
+// and not just for one batch, the server reads them to their end.
+func (b *Backend) measureUncancellablePrefill(ctx context.Context, p *profile, cancelDelay time.Duration) promptTiming {
+	timing := b.measurePrefill(ctx, p, p.endpoint)
+	if timing.wordCount == 0 {
+		return timing
 	}
 	promptCount := min(b.worker.Slots, maxClosedPromptCount)
 	var requests sync.WaitGroup
 	for range promptCount {
 		requests.Go(func() {
 			// The timeout is the close.
-			_, _ = b.client.fetchReply(ctx, b.buildPromptProbe(p, wordCount, true), prefillTime/3)
+			_, _ = b.client.fetchReply(ctx, b.buildPromptProbe(p, timing.wordCount, true), timing.duration/3)
 		})
 	}
 	requests.Wait()
-	duration, _, err := b.measurePrompt(ctx, p, wordCount)
-	hasWaited := duration-prefillTime-cancelDelay > time.Duration(promptCount)*prefillTime/3
+	latency, _, err := b.samplePrompt(ctx, p, p.endpoint, timing.wordCount, 1)
+	hasWaited := latency-p.probeTime-timing.duration-cancelDelay > time.Duration(promptCount)*timing.duration/3
 	if !hasWaited && !isOverloadStatus(getProbeStatus(err)) {
-		return 0
+		return promptTiming{}
 	}
-	return getPrefillTokenTime(wordCount, prefillTime)
+	return timing
 }
 
-// getPrefillTokenTime takes the results of measurePrefill. It returns 0 if prefillTime cannot be told from jitter.
-func getPrefillTokenTime(wordCount int, prefillTime time.Duration) time.Duration {
-	if prefillTime < minPrefillTime {
-		return 0
-	}
-	return max(prefillTime/time.Duration(wordCount), time.Microsecond).Round(time.Microsecond)
-}
-
-// measurePrefill returns the size and the time of the longest prompt that it tried and the server accepted.
-func (b *Backend) measurePrefill(ctx context.Context, p *profile) (wordCount int, prefillTime time.Duration) {
-	for count := minPromptWords; count <= maxPromptWords && prefillTime < targetPrefillTime; count *= 2 {
-		duration, tokenCount, err := b.measurePrompt(ctx, p, count)
-		if err == nil && duration >= minPrefillTime {
+// measurePrefill times ever longer prompts while the server accepts them.
+func (b *Backend) measurePrefill(ctx context.Context, p *profile, endpoint protocol.Endpoint) promptTiming {
+	t := promptTiming{endpoint: endpoint}
+	// On a slow server, a prompt must also be long beside that of a probe.
+	for count := minPromptWords; count <= maxPromptWords && t.duration < max(targetPrefillTime, p.probeTime); count *= 2 {
+		latency, tokenCount, err := b.samplePrompt(ctx, p, endpoint, count, 1)
+		if err == nil && latency-p.probeTime >= referencePrefillTime {
 			// The shorter of two times excludes a stall of the machine.
 			var second time.Duration
-			second, _, err = b.measurePrompt(ctx, p, count)
-			duration = min(duration, second)
+			second, _, err = b.samplePrompt(ctx, p, endpoint, count, 1)
+			latency = min(latency, second)
 		}
 		if err != nil {
 			break
 		}
-		wordCount = count
-		prefillTime = duration
+		t.wordCount, t.duration = count, latency-p.probeTime
+		if t.referenceWords == 0 && t.duration >= referencePrefillTime {
+			t.referenceWords, t.referenceTime = count, latency
+		}
 		if p.contextTokens > 0 && 2*tokenCount > p.contextTokens {
 			break // The server would truncate the next prompt.
 		}
 	}
-	return wordCount, prefillTime
+	if t.duration < minPrefillTime {
+		return promptTiming{}
+	}
+	// A referenceTime from a worse moment than duration's would later shrink that too far.
+	if latency, _, err := b.samplePrompt(ctx, p, endpoint, t.referenceWords, referenceSampleCount); err == nil {
+		t.referenceTime = min(t.referenceTime, latency)
+	}
+	return t
 }
 
-// measurePrompt returns the time that a prompt adds to a probe, and the server's count of its tokens.
-func (b *Backend) measurePrompt(ctx context.Context, p *profile, wordCount int) (time.Duration, int64, error) {
-	probe := b.buildPromptProbe(p, wordCount, false)
-	start := time.Now()
-	body, err := b.sendProbe(ctx, probe)
-	if err != nil {
-		return 0, 0, err
-	}
-	d, err := parseDocument(body)
-	return time.Since(start) - p.probeTime, readCount(d.usage, "prompt_tokens"), err
+// samplePrompt returns the least latency of up to sampleCount prompts, and the server's count of the tokens of one.
+func (b *Backend) samplePrompt(
+	ctx context.Context,
+	p *profile,
+	endpoint protocol.Endpoint,
+	wordCount, sampleCount int,
+) (latency time.Duration, tokenCount int64, err error) {
+	target := *p
+	target.endpoint = endpoint
+	latency, _, err = b.sampleTime(sampleCount, func() error {
+		body, err := b.sendProbe(ctx, b.buildPromptProbe(&target, wordCount, false))
+		if err != nil {
+			return err
+		}
+		d, err := parseDocument(body)
+		tokenCount = readCount(d.usage, "prompt_tokens")
+		return err
+	})
+	return latency, tokenCount, err
 }
 
 // buildPromptProbe asks for one token after random words. No cache has them, and they have more tokens than real ones.

@@ -34,6 +34,7 @@ func (b *Backend) runProbes(ctx context.Context) {
 		case <-b.probeDue:
 		}
 		b.runDueProbe(ctx)
+		b.repeatDueTimings(ctx)
 	}
 }
 
@@ -136,22 +137,22 @@ func (b *Backend) learnServer(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	p, probeLatency, err := b.sampleProbeTime(ctx, p)
+	if err != nil {
+		return err
+	}
 	b.profile.Store(p)
 	if p.progress == progressOllama {
 		// That is its default. It has no counters, so a probe that waits behind a unary job would look like a hang.
 		b.driver.Update(func(protocol.Time, *core.Host) { b.serverSlots = 1 })
 	}
-	b.updateCancelDelay(ctx, p)
+	b.updateCancelDelay(ctx, p, probeLatency)
+	b.learnedAt, b.timingInterval = time.Now(), firstTimingInterval
 	var cancelDelay string
 	var prefillTokenTime time.Duration
 	var stopsOnHalfClose bool
 	b.driver.Update(func(_ protocol.Time, host *core.Host) {
-		var unaryTokenTime time.Duration
-		if p.isLlamaCpp && p.endpoint != protocol.EndpointEmbeddings {
-			// It continues a closed unary request. A probe's prompt is a batch like that of a step with full slots.
-			unaryTokenTime = max(p.probeTime, b.worker.MeasuredTokenTime, time.Microsecond)
-		}
-		host.SetUnaryTokenTime(b.worker, unaryTokenTime)
+		b.declareUnaryTokenTime(host, p)
 		b.worker.SharesSteps = !p.isLlamaCpp && p.progress != progressOllama && !p.hasOllamaFingerprint
 		cancelDelay = b.worker.CancelDelay.String()
 		prefillTokenTime = b.worker.PrefillTokenTime

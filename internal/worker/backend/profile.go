@@ -55,7 +55,7 @@ type profile struct {
 	responseModels []string
 	// contextTokens is the context length of a server that truncates prompts, or 0.
 	contextTokens int64
-	// probeTime is the latency of a probe, and so more than the time of a token. It is 0 before the first.
+	// probeTime is the least latency of a probe, and so more than the time of a token. It is 0 before the first.
 	probeTime time.Duration
 }
 

@@ -18,8 +18,6 @@ type Worker struct {
 	Lease protocol.Lease
 	// Problem is the executor's reason while the worker is unavailable or its capacity is unconfirmed, or "".
 	Problem string
-	// MeasuredTokenTime is the time between a sequence's tokens as the executor measured it at its start, or 0.
-	MeasuredTokenTime time.Duration
 	// SharesSteps is set by an executor whose server batches the jobs, and can cancel a prompt; see promptbudget.go.
 	// It must call Host.HandleFirstToken for each stream.
 	SharesSteps bool
