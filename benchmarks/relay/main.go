@@ -37,8 +37,8 @@ func main() {
 	pflag.StringSliceVar(
 		&o.systems,
 		"systems",
-		[]string{"nginx", "haproxy", "bin/floorguard"},
-		"nginx, haproxy, and paths of floorguard binaries",
+		[]string{"nginx", nginxWithTLS, "haproxy", "bin/floorguard"},
+		"nginx, nginx-tls (with TLS between its hops), haproxy, and paths of floorguard binaries",
 	)
 	pflag.StringSliceVar(&o.workloads, "workloads", names, "the workloads to run")
 	pflag.IntVar(&o.roundCount, "rounds", 3, "how often the systems alternate")
@@ -104,8 +104,8 @@ func measureSystem(ctx context.Context, o *options, w *workload, name string) (r
 			return "", err
 		}
 	}
-	if newCommand := proxies[name]; newCommand != nil {
-		err = s.startProxies(ctx, newCommand, backend.Listener.Addr().String(), w)
+	if proxies[name] != nil {
+		err = s.startProxies(ctx, name, backend.Listener.Addr().String(), w)
 	} else {
 		err = s.startFloorguard(ctx, name, backend.URL, w)
 	}

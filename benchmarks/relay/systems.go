@@ -74,7 +74,7 @@ func (s *system) stop() (err error) {
 	return err
 }
 
-// nginxConfig takes the upstream's address, the own one and the end of its listen directive.
+// nginxConfig takes the upstream's address, the own one, the end of its listen directive and the upstream's scheme.
 // Bodies stay in memory, and tokens are passed on at once.
 const nginxConfig = `daemon off; master_process off; worker_rlimit_nofile 16384; pid nginx.pid; error_log stderr crit;
 events { worker_connections 16384; multi_accept on; }
@@ -86,13 +86,14 @@ http {
   server {
     listen %s reuseport backlog=4096 %s;
     location / {
-      proxy_pass http://backend; proxy_http_version 1.1; proxy_set_header Connection "";
+      proxy_pass %s://backend; proxy_ssl_protocols TLSv1.3;
+      proxy_http_version 1.1; proxy_set_header Connection "";
       proxy_buffering off; proxy_buffer_size 64k; proxy_buffers 4 64k;
     }
   }
 }`
 
-// haproxyConfig takes the same as nginxConfig.
+// haproxyConfig takes the first three arguments of nginxConfig.
 const haproxyConfig = `global
   nbthread 1
   maxconn 8000
@@ -109,21 +110,33 @@ listen relay
 `
 
 // proxyHop is one process of a proxy. certificatePath is empty without TLS.
-type proxyHop struct{ directory, upstream, address, certificatePath string }
+type proxyHop struct {
+	directory, upstream, address, certificatePath string
+	hasUpstreamTLS                                bool
+}
 
 // proxyCommand returns the configuration and the command of a hop, whose configuration is at path.
 type proxyCommand func(hop proxyHop, path string) (config string, argv []string)
 
+// nginxWithTLS is the system whose hops have TLS between them, with Floorguard's cipher.
+const nginxWithTLS = "nginx-tls"
+
+func newNginxCommand(hop proxyHop, path string) (string, []string) {
+	listenOptions, scheme := "", "http"
+	if hop.certificatePath != "" {
+		listenOptions = fmt.Sprintf("ssl http2; ssl_protocols TLSv1.3; ssl_certificate %s; ssl_certificate_key %[1]s; "+
+			"ssl_conf_command Ciphersuites TLS_AES_128_GCM_SHA256", hop.certificatePath)
+	}
+	if hop.hasUpstreamTLS {
+		scheme = "https"
+	}
+	return fmt.Sprintf(nginxConfig, hop.upstream, hop.address, listenOptions, scheme),
+		[]string{"nginx", "-p", hop.directory, "-e", "stderr", "-c", path}
+}
+
 var proxies = map[string]proxyCommand{
-	"nginx": func(hop proxyHop, path string) (string, []string) {
-		var listenOptions string
-		if hop.certificatePath != "" {
-			listenOptions = fmt.Sprintf("ssl http2; ssl_protocols TLSv1.3; ssl_certificate %s; ssl_certificate_key %[1]s",
-				hop.certificatePath)
-		}
-		return fmt.Sprintf(nginxConfig, hop.upstream, hop.address, listenOptions),
-			[]string{"nginx", "-p", hop.directory, "-e", "stderr", "-c", path}
-	},
+	"nginx":      newNginxCommand,
+	nginxWithTLS: newNginxCommand,
 	"haproxy": func(hop proxyHop, path string) (string, []string) {
 		var bindOptions string
 		if hop.certificatePath != "" {
@@ -133,19 +146,26 @@ var proxies = map[string]proxyCommand{
 	},
 }
 
-func (s *system) startProxies(ctx context.Context, newCommand proxyCommand, upstream string, w *workload) (err error) {
+func (s *system) startProxies(ctx context.Context, name, upstream string, w *workload) (err error) {
+	var backCertificatePath string
+	if name == nginxWithTLS && !w.isCapacity {
+		backCertificatePath = filepath.Join(s.directory, "back.pem")
+		if _, err := writeCertificate(backCertificatePath); err != nil {
+			return err
+		}
+	}
 	for _, isFront := range []bool{false, true} {
 		if w.isCapacity && !isFront {
 			continue
 		}
-		hop := proxyHop{upstream: upstream}
+		hop := proxyHop{upstream: upstream, certificatePath: backCertificatePath}
 		if hop.address, err = findFreeAddress(); isFront {
-			hop.certificatePath = s.certificatePath
+			hop.certificatePath, hop.hasUpstreamTLS = s.certificatePath, backCertificatePath != ""
 		}
 		for count := 0; count < max(w.proxyProcessCount, 1) && err == nil; count++ {
 			hop.directory = filepath.Join(s.directory, strconv.Itoa(len(s.processes)))
 			path := filepath.Join(hop.directory, "proxy.conf")
-			config, argv := newCommand(hop, path)
+			config, argv := proxies[name](hop, path)
 			err = errors.Join(os.Mkdir(hop.directory, 0o700), os.WriteFile(path, []byte(config), 0o600))
 			if err == nil {
 				err = s.startProcess(argv, isFront)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -23,6 +24,10 @@ const (
 	// streamTokens makes a stream last 5 s. A token's cost includes its share of the request's.
 	streamTokens = 250
 	unaryTokens  = 16
+	// sourceCode has an escape sequence in every 15 bytes.
+	sourceCode = `// readConfig returns the settings in path, or the defaults if that file does not exist.\n` +
+		`func readConfig(path string) (Config, error) {\n\tdata, err := os.ReadFile(path)\n\tif err != nil {\n` +
+		`\t\treturn Config{}, fmt.Errorf(\"read the configuration: %w\", err)\n\t}\n\treturn parse(data)\n}\n\n`
 )
 
 // workload is a closed loop of equal requests, unless isCapacity.
@@ -37,6 +42,8 @@ type workload struct {
 	isBatched bool
 	// promptBytes is the size of the prompt. embeddingsBytes, unless 0, is that of a response of embeddings.
 	promptBytes, embeddingsBytes int
+	// promptUnit, unless empty, replaces "word " as the JSON text that the prompt repeats.
+	promptUnit string
 	// proxyProcessCount is set if one process for each hop cannot carry the load. It is the least count that can.
 	proxyProcessCount int
 }
@@ -47,6 +54,7 @@ var workloads = []workload{
 	{name: "stream", connectionCount: 2000, proxyProcessCount: 2, isStream: true, promptBytes: 225},
 	{name: "stream-light", connectionCount: 32, isStream: true, isBatched: true, promptBytes: 225},
 	{name: "large-request", connectionCount: 8, promptBytes: 1_000_000},
+	{name: "large-code", connectionCount: 8, promptBytes: 1_000_000, promptUnit: sourceCode},
 	{name: "large-response", connectionCount: 2, embeddingsBytes: 10_000_000},
 	{name: "capacity", isCapacity: true},
 }
@@ -54,7 +62,8 @@ var workloads = []workload{
 func (w *workload) countInputs() int { return w.embeddingsBytes/len(embedding) + 1 }
 
 func (w *workload) buildRequest() (path, body string) {
-	prompt := strings.Repeat("word ", w.promptBytes/len("word "))
+	unit := cmp.Or(w.promptUnit, "word ")
+	prompt := strings.Repeat(unit, w.promptBytes/len(unit))
 	if w.embeddingsBytes > 0 {
 		return "/v1/embeddings", fmt.Sprintf(`{"model":%q,"input":[%s"word"]}`,
 			model, strings.Repeat(`"word",`, w.countInputs()-1))
@@ -66,7 +75,7 @@ func (w *workload) buildRequest() (path, body string) {
 	return "/v1/chat/completions", formatChat(tokenCount, w.isStream, prompt)
 }
 
-// formatChat takes a prompt that needs no escapes.
+// formatChat takes the JSON text of a prompt.
 func formatChat(tokenCount int, isStream bool, prompt string) string {
 	return fmt.Sprintf(`{"model":%q,"max_tokens":%d,"stream":%t,"messages":[{"role":"user","content":"`,
 		model, tokenCount, isStream) + prompt + `"}]}`
