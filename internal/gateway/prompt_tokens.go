@@ -177,13 +177,17 @@ func (c *tokenCursor) countTokens(kind textKind) (tokenCount int) {
 func countTextTokens(text string) (tokenCount, multibyteCount int) {
 	var weight, unweightedBytes, wordCount int
 	followsSpace := true
-	for len(text) > 0 {
+	for nextVectorLength := len(text) - jsonscan.VectorIntervalBytes; len(text) > 0; {
 		if text[0] < utf8.RuneSelf && text[0] != '\\' {
-			byteCount, plainWordCount := countPlainWords(text[:min(len(text), jsonscan.LongRunBytes)], followsSpace)
-			if byteCount == jsonscan.LongRunBytes {
-				runBytes, runWordCount := jsonscan.SkipASCII(text[byteCount-1:])
-				byteCount, plainWordCount = byteCount+runBytes, plainWordCount+runWordCount
+			if len(text) <= nextVectorLength {
+				run := jsonscan.SkipText(text, followsSpace, true)
+				weight += run.ByteCount - run.EscapeCount
+				wordCount += run.WordCount
+				text, followsSpace = text[run.ByteCount:], run.EndsWithSpace
+				nextVectorLength = len(text) - jsonscan.VectorIntervalBytes
+				continue
 			}
+			byteCount, plainWordCount := countPlainWords(text[:min(len(text), jsonscan.VectorIntervalBytes)], followsSpace)
 			if byteCount > 0 {
 				weight += byteCount
 				wordCount += plainWordCount

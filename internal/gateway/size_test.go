@@ -9,6 +9,7 @@ import (
 	"unicode/utf16"
 
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
 
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -179,10 +180,11 @@ func TestWordsOfLongRunsAreCounted(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 5000 {
 		var text strings.Builder
+		parts, rarity := []string{"a ", " ", "b", `\n`, `\"`, `\t`, "é", `\\`}, 1+random.IntN(60)
 		for range random.IntN(400) {
-			text.WriteString([]string{"a ", " ", "b", "é", `\n`}[random.IntN(3+2*(random.IntN(60)/59))])
+			text.WriteString(parts[random.IntN(3+5*(random.IntN(rarity+1)/rarity))])
 		}
-		decoded := strings.ReplaceAll(text.String(), `\n`, " ")
+		decoded := gjson.Parse(`"` + text.String() + `"`).Str
 		tokenCount, _ := countTextTokens(text.String())
 		expected := max(len(strings.Fields(decoded)), len([]rune(decoded))/charactersPerToken)
 		require.Equal(t, expected, tokenCount, "%q", text.String())

@@ -1,5 +1,5 @@
 // Package jsonscan validates JSON and locates the members of its top-level object, in one pass and without allocation.
-// It reads strings and digits 8 bytes at a time, because prompts and embeddings consist of little else.
+// It reads strings and digits 8 or 32 bytes at a time, because prompts and embeddings consist of little else.
 package jsonscan
 
 import (
@@ -21,9 +21,6 @@ const (
 	invalid = -1
 	tooDeep = -2
 )
-
-// LongRunBytes of plain text make SkipASCII worth its call.
-const LongRunBytes = 64
 
 // A word is 8 bytes of text in one integer, with the first byte lowest.
 const (
@@ -157,6 +154,7 @@ func skipArray(text string, offset, maxDepth int) int {
 func skipFractions(text string, offset int) int {
 	const headBytes = 3 // "-0.", or "0." and a digit
 	const maxElementBytes = headBytes + 3*wordBytes + len(",")
+	nextVectorOffset := offset + VectorIntervalBytes
 	for len(text)-offset >= maxElementBytes {
 		element := text[offset : offset+maxElementBytes]
 		digitCount := countDigits(loadWord(element, headBytes))
@@ -173,6 +171,10 @@ func skipFractions(text string, offset int) int {
 			break
 		}
 		offset += headBytes + int(digitCount) + len(",")
+		if offset >= nextVectorOffset {
+			offset = skipFractionRun(text, offset)
+			nextVectorOffset = offset + VectorIntervalBytes
+		}
 	}
 	return offset
 }
@@ -190,9 +192,9 @@ func markSpecialBytes(word uint64) uint64 {
 	return (((word ^ 2*lowBits) - 0x21*lowBits) | ((word ^ '\\'*lowBits) - lowBits)) &^ word & highBits
 }
 
-// skipPlainWords stops at the first special byte, after LongRunBytes, or less than a word before the end of text.
+// skipPlainWords stops at the first special byte, after VectorIntervalBytes, or less than a word before the end.
 func skipPlainWords(text string, offset int) int {
-	for end := min(offset+LongRunBytes, len(text)-wordBytes); offset <= end; offset += wordBytes {
+	for end := min(offset+VectorIntervalBytes, len(text)-wordBytes); offset <= end; offset += wordBytes {
 		if marks := markSpecialBytes(loadWord(text, offset)); marks != 0 {
 			return offset + bits.TrailingZeros64(marks)/8
 		}
@@ -201,7 +203,12 @@ func skipPlainWords(text string, offset int) int {
 }
 
 func skipString(text string, offset int) int {
+	nextVectorOffset := offset + VectorIntervalBytes
 	for offset++; offset != invalid; {
+		if offset >= nextVectorOffset {
+			offset += SkipText(text[offset:], false, true).ByteCount
+			nextVectorOffset = offset + VectorIntervalBytes
+		}
 		offset = skipPlainWords(text, offset)
 		switch character := getByte(text, offset); {
 		case character == '"':
@@ -211,8 +218,7 @@ func skipString(text string, offset int) int {
 		case character < ' ':
 			return invalid
 		default:
-			byteCount, _ := SkipASCII(text[offset:])
-			offset += 1 + byteCount
+			offset++
 		}
 	}
 	return invalid

@@ -55,7 +55,7 @@ func TestDepthIsLimited(t *testing.T) {
 }
 
 func FuzzScanObject(f *testing.F) {
-	for _, seed := range []string{sample, "null", `"a"`, "-1.5E3", "[1,]"} {
+	for _, seed := range []string{sample, "null", `"a"`, "-1.5E3", "[1,]", `{"":[` + strings.Repeat("-0.125,", 30) + `0]}`} {
 		f.Add(seed)
 	}
 	f.Fuzz(requireStandardResult)

@@ -344,7 +344,6 @@ func estimatePartTokens(parts gjson.Result) (count int64) {
 // estimateTextTokens returns a lower bound of the tokens of decoded text: tokenizers do not merge words.
 // A word's length gives no bound, because one token can be a run of over 100 characters.
 func estimateTextTokens(text string) (count int64) {
-	const vectorIntervalBytes = 64 // SkipASCII is tried that often, because it fails at once on most non-English text.
 	followsSpace, nextVectorOffset := true, 0
 	for offset := 0; offset < len(text); {
 		character, width := utf8.DecodeRuneInString(text[offset:])
@@ -353,12 +352,12 @@ func estimateTextTokens(text string) (count int64) {
 			count++
 		}
 		followsSpace = isSpace
-		if offset >= nextVectorOffset && offset+vectorIntervalBytes < len(text) && character == ' ' {
-			byteCount, wordCount := jsonscan.SkipASCII(text[offset:])
-			offset, count = offset+byteCount, count+int64(wordCount)
-			followsSpace, nextVectorOffset = text[offset] == ' ', offset+vectorIntervalBytes
-		}
 		offset += width
+		if offset >= nextVectorOffset && offset+jsonscan.VectorIntervalBytes < len(text) && character == ' ' {
+			run := jsonscan.SkipText(text[offset:], true, false)
+			offset, count = offset+run.ByteCount, count+int64(run.WordCount)
+			followsSpace, nextVectorOffset = run.EndsWithSpace, offset+jsonscan.VectorIntervalBytes
+		}
 	}
 	return max(count, int64(min(len(text), 1)))
 }
