@@ -10,7 +10,7 @@ import (
 
 const (
 	// maxClientUnsentBytes is the unsent output of one client. Its kernel buffer adds to that.
-	maxClientUnsentBytes = 16 * protocol.OutputBlockBytes
+	maxClientUnsentBytes = protocol.MaxReadAheadBytes
 	// From singleBlockThresholdBytes of a tenant's unsent output, each of its clients gets one block at a time, so
 	// that slow ones leave room for the rest, and from smallChunkThresholdBytes only smallChunkBytes.
 	// From pauseOutputAtBytes none gets any, so that none is disconnected.

@@ -186,8 +186,12 @@ type peer struct {
 func (p *peer) Send(frame protocol.Frame, message codec.Codable) {
 	switch message := message.(type) {
 	case *protocol.Chunk:
+		reservedBytes := len(message.Data)
+		if reservedBytes == protocol.OutputBlockBytes { // The Reads that follow in this round then need no larger buffer.
+			reservedBytes += int(min(message.RemainingBytes, uint64(max(protocol.MaxReadAheadBytes-p.unflushedBytes, 0))))
+		}
 		p.unflushedBytes += len(message.Data)
-		p.conn.ReserveOutput(len(message.Data))
+		p.conn.ReserveOutput(reservedBytes)
 	case *protocol.Result:
 		p.unflushedBytes += len(message.Body)
 	}

@@ -415,7 +415,7 @@ func (c *Conn) ReadBody(limit int, reserver Reserver) ([]byte, error) {
 		buffer, err = c.readChunkedBody(limit, reserver)
 	} else {
 		buffer = bufferpool.Grow(nil, length)
-		length, err = io.ReadFull(c.reader, buffer[:length])
+		length, err = c.socket.ReadFull(c.reader, buffer[:length])
 		buffer = buffer[:length]
 	}
 	if err != nil {

@@ -7,6 +7,9 @@ import (
 	"github.com/floorguard/floorguard/internal/base/bufferpool"
 )
 
+// A buffer that gets several parts of a body in one round grows in few steps, because each step copies it.
+const bodyGrowthFactor, maxBodyGrowthBytes = 8, 512 << 10
+
 // StartResponse buffers the head of a response with status 200, whose body of byteCount bytes follows in parts.
 func (c *Conn) StartResponse(headers []byte, byteCount int64) {
 	c.mutex.Lock()
@@ -21,7 +24,11 @@ func (c *Conn) WriteBody(data []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	output := c.getOutputLocked()
-	*output = append(bufferpool.Grow(*output, len(data)), data...)
+	reservedBytes := len(data)
+	if length := len(*output); length+len(data) > cap(*output) && length >= len(data) {
+		reservedBytes = min(bodyGrowthFactor*length, maxBodyGrowthBytes) + len(data)
+	}
+	*output = append(bufferpool.Grow(*output, reservedBytes), data...)
 }
 
 // EndResponse ends the exchange of StartResponse. Unless the body isComplete, the connection

@@ -28,6 +28,8 @@ const (
 	// itemsPerGoroutine is the work that repays the wake-up of another thread.
 	itemsPerGoroutine = 24
 	maxEventsPerPoll  = 1024
+	// yieldInterval is how long rounds follow each other without a yield, which wakes another thread.
+	yieldInterval = time.Millisecond
 )
 
 // event is the readiness that a poller reports for one descriptor.
@@ -99,9 +101,15 @@ func (l *Loop) Run(ctx context.Context, finishRound func() time.Duration) {
 	var hasBacklog bool
 	// drainedAt is the last poll that left no event in the kernel, since Loop.start.
 	var drainedAt time.Duration
+	// runStart is the start of the first round since the loop last offered its processor to other goroutines.
+	var runStart time.Time
 	handleInput := func(index int) { ready[index].handleInput() }
-	for {
+	for hasYielded := true; ; {
 		roundStart := time.Now()
+		if hasYielded {
+			runStart = roundStart
+		}
+		hasYielded = true
 		l.queueEvents(roundStart.Sub(l.start), events, drainedAt)
 		isDrained := len(events) < maxEventsPerPoll-1 // The poller's timer may have taken one entry.
 		if isDrained {
@@ -119,7 +127,9 @@ func (l *Loop) Run(ctx context.Context, finishRound func() time.Duration) {
 
 		switch isPaced := l.pacer.countRound(roundStart, time.Since(roundStart), len(events)); {
 		case hasBacklog || l.skipsSleep || !isDrained || l.hasRescheduled():
-			runtime.Gosched()
+			if hasYielded = time.Since(runStart) >= yieldInterval || runtime.GOMAXPROCS(0) == 1; hasYielded {
+				runtime.Gosched()
+			}
 			events = l.poller.poll(events[:0], false)
 		case isPaced:
 			l.pacer.sleepAfterRound(roundStart, l.poller)

@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // Priority decides how a socket's input waits when there is more than one round can handle.
@@ -42,9 +44,15 @@ func (s *Socket) HasPendingInput() bool {
 	if s.mayHaveInput.Load() {
 		return true
 	}
-	count := 0
-	_ = s.control(func(descriptor int) { count, _, _ = syscall.Recvfrom(descriptor, make([]byte, 1), syscall.MSG_PEEK) })
-	return count > 0
+	hasInput := false
+	_ = s.control(func(descriptor int) {
+		// Unlike a peek, a poll ignores input below the low-water mark, of which the reader is waiting for the rest.
+		if count, _, _ := syscall.Recvfrom(descriptor, make([]byte, 1), syscall.MSG_PEEK); count > 0 {
+			readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, 0)
+			hasInput = readyCount > 0 || err != nil
+		}
+	})
+	return hasInput
 }
 
 // HasRecentInput reports whether the input of the socket's last event certainly arrived just now.
@@ -76,8 +84,10 @@ func (r *readyQueues) take(ready []*Socket) (_ []*Socket, hasBacklog bool) {
 			taken = taken[:min(len(taken), socketsPerRound*runtime.GOMAXPROCS(0))]
 		}
 		readBudget := getReadBudget(Priority(priority), len(taken))
+		spareBudget := max(bulkBudgetBytes/max(len(taken), 1)-readBudget, 0)
 		for _, socket := range taken {
 			socket.isQueued, socket.roundBudget, ready = false, readBudget, append(ready, socket)
+			socket.spareBudget = spareBudget
 		}
 		r.heads[priority] += len(taken)
 		if 2*r.heads[priority] >= len(queue) {

@@ -52,6 +52,7 @@ type Socket struct {
 	isPostponed    bool // in Loop.postponed
 	weight         int  // see SetWeight
 	roundBudget    int  // the readBudget at the start of the next handler call
+	spareBudget    int  // see ExtendReadBudget
 
 	handlerMutex sync.Mutex // held during a handler call; protects the fields below
 	handler      func() bool
@@ -66,6 +67,8 @@ type Socket struct {
 	// hasTimestamps, isDiscarding and lastArrival, in Unix nanoseconds or 0, belong to the reader: see arrival.go.
 	hasTimestamps, isDiscarding bool
 	lastArrival                 int64
+	// lowWaterMark is the kernel's, or 0 for its default. Both marks belong to the reader: see ExpectInput.
+	lowWaterMark, nextLowWaterMark int32
 	// acceptedBytes counts the output that the kernel has accepted.
 	acceptedBytes atomic.Int64
 
@@ -152,6 +155,13 @@ func (s *Socket) IsServing() bool { return s.isServing }
 // busy sockets are shared among threads. Only the handler may call it.
 func (s *Socket) SetWeight(requestCount int) { s.weight = requestCount }
 
+// ExtendReadBudget lets this handler call read the socket's share of bulkBudgetBytes if that is more, but at most
+// maxBytes. It is for a large body, whose every round may wake a peer. Only the handler may call it.
+func (s *Socket) ExtendReadBudget(maxBytes int) {
+	s.readBudget += max(min(s.spareBudget, maxBytes-s.roundBudget), 0)
+	s.spareBudget = 0
+}
+
 // SetUrgent lets the socket's input start a round early, for a peer that paces its own output.
 // The rounds then follow that peer's, and on average are at least four fifths of the interval apart.
 func (s *Socket) SetUrgent() {
@@ -202,11 +212,14 @@ func (s *Socket) Read(buffer []byte) (int, error) {
 		if s.isServing && s.readBudget <= 0 {
 			return 0, ErrWouldBlock
 		}
-		if count, err := s.tryRead(buffer); err != ErrWouldBlock || s.isServing {
+		if count, err := s.tryRead(buffer); err != ErrWouldBlock {
 			s.readBudget -= count
 			return count, err
 		}
-		if err := s.reader.wait(); err != nil {
+		s.applyLowWaterMark()
+		if s.isServing {
+			return 0, ErrWouldBlock
+		} else if err := s.reader.wait(); err != nil {
 			return 0, err
 		}
 	}

@@ -15,6 +15,9 @@ import (
 // OutputBlockBytes divides an output into blocks. No Chunk is larger.
 const OutputBlockBytes = 64 << 10
 
+// MaxReadAheadBytes is the most output that a gateway reads ahead of one client.
+const MaxReadAheadBytes = 16 * OutputBlockBytes
+
 // MaxReadInterval is the longest that a gateway waits for a client to show progress, and so the longest pause between
 // a request's Reads. It is the time to read 16 MiB of buffered output at the minimum rate of 64 KiB in 30 s.
 const MaxReadInterval = 128 * time.Minute

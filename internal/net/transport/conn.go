@@ -33,8 +33,8 @@ const (
 	headerBytes = 5
 	// retainedBufferBytes is the largest buffer that a connection keeps for reuse.
 	retainedBufferBytes = 256 << 10
-	// flushStepBytes of output are encrypted and written at a time, so that their records fit a retained buffer.
-	flushStepBytes = retainedBufferBytes * 15 / 16
+	// flushStepBytes of output are encrypted and written at a time. Each write may wake the peer, which answers.
+	flushStepBytes = 1<<20 + 64<<10
 )
 
 // Conn is a framed connection. One goroutine may Read; any may send.
@@ -133,7 +133,8 @@ func (c *Conn) readFrame() (protocol.Frame, []byte, error) {
 // Serve passes each frame to handle on the event loop, until the connection or handle fails.
 // handle must not block or retain the payload. The connection's Endpoint must have a Loop.
 func (c *Conn) Serve(handle func(protocol.Frame, []byte) error) (err error) {
-	c.socket.Conn.(*eventloop.Socket).Serve(func() bool {
+	polled := c.socket.Conn.(*eventloop.Socket)
+	polled.Serve(func() bool {
 		for {
 			frame, payload, readErr := c.Read()
 			if readErr == eventloop.ErrWouldBlock {
@@ -143,6 +144,10 @@ func (c *Conn) Serve(handle func(protocol.Frame, []byte) error) (err error) {
 			}
 			if err != nil {
 				return true
+			} else if frame == protocol.FrameBodyBlock {
+				polled.ExtendReadBudget(flushStepBytes)
+			} else if frame == protocol.FrameChunk && len(payload) > protocol.OutputBlockBytes {
+				polled.ExtendReadBudget(protocol.MaxReadAheadBytes / 2) // The worker sends the other half meanwhile.
 			}
 		}
 	})
@@ -194,7 +199,9 @@ func (c *Conn) Flush() {
 	c.encoder, c.scheduled = codec.NewEncoder(c.spare[:0]), false
 	c.mutex.Unlock()
 	for start := 0; start < len(output); start += flushStepBytes {
-		if _, err := c.tls.Write(output[start:min(start+flushStepBytes, len(output))]); err != nil {
+		step := output[start:min(start+flushStepBytes, len(output))]
+		c.socket.reserveRecords(len(step))
+		if _, err := c.tls.Write(step); err != nil {
 			c.Close()
 			break
 		}

@@ -106,6 +106,16 @@ func (s *socket) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
+// reserveRecords lets the records of byteCount bytes of plaintext be collected without a move to a larger buffer.
+func (s *socket) reserveRecords(byteCount int) {
+	const overheadDivisor = 256 // A full record adds one part in 745.
+	if byteCount >= bufferpool.MinBytes {
+		s.mutex.Lock()
+		s.pending = bufferpool.Grow(s.pending, byteCount+byteCount/overheadDivisor)
+		s.mutex.Unlock()
+	}
+}
+
 func (s *socket) flush() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -120,12 +130,13 @@ func (s *socket) flush() {
 		s.pending = retainBuffer(s.pending[:0])
 		return
 	}
-	s.pending, s.draining = s.pending[written:], true
-	go s.drain()
+	s.draining = true
+	go s.drain(written)
 }
 
-func (s *socket) drain() {
-	for {
+// drain writes the pending output from offset on.
+func (s *socket) drain(offset int) {
+	for ; ; offset = 0 {
 		s.mutex.Lock()
 		output := s.pending
 		s.pending, s.draining = nil, len(output) > 0
@@ -133,11 +144,11 @@ func (s *socket) drain() {
 		if len(output) == 0 {
 			return
 		}
-		if _, err := s.Conn.Write(output); err != nil {
+		if _, err := s.Conn.Write(output[offset:]); err != nil {
 			_ = s.Close()
 			return
 		}
-		s.backlog.Add(-int64(len(output)))
+		s.backlog.Add(-int64(len(output) - offset))
 		bufferpool.Release(output)
 	}
 }
