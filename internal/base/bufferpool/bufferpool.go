@@ -5,7 +5,9 @@ package bufferpool
 import (
 	"math/bits"
 	"slices"
+	"strings"
 	"sync"
+	"unsafe"
 )
 
 // MinBytes is the least capacity that is pooled.
@@ -13,6 +15,18 @@ const MinBytes = 8 << 10
 
 // pools is indexed by the base-2 logarithm of a buffer's capacity.
 var pools [bits.UintSize]sync.Pool
+
+// Allocate returns an empty buffer whose capacity of byteCount has arbitrary contents. It is for a buffer that is
+// kept, so it does not round up. Clearing a large one would be a pass over memory outside the processor's cache.
+func Allocate(byteCount int) []byte {
+	if byteCount < MinBytes {
+		return make([]byte, 0, byteCount)
+	}
+	var builder strings.Builder // No other allocation of the standard library skips the clearing.
+	builder.Grow(byteCount)
+	builder.WriteByte(0)
+	return unsafe.Slice(unsafe.StringData(builder.String()), byteCount)[:0]
+}
 
 // Grow is slices.Grow. It may Release buffer, so no other slice of that may be in use.
 // The added capacity has arbitrary contents.
@@ -26,7 +40,7 @@ func Grow(buffer []byte, byteCount int) []byte {
 	if pooled, found := pools[class].Get().(*[]byte); found {
 		grown = *pooled
 	} else {
-		grown = make([]byte, 0, 1<<class)
+		grown = Allocate(1 << class)
 	}
 	grown = append(grown, buffer...)
 	Release(buffer)

@@ -1,6 +1,6 @@
 package backend
 
-import "runtime"
+import "github.com/floorguard/floorguard/internal/base/bufferpool"
 
 // maxCopyBytes is the most that one copy moves. The runtime cannot interrupt a copy,
 // so during a longer one a garbage collection would stop every goroutine, the heartbeat's included.
@@ -20,7 +20,7 @@ func (b *blockBuffer) addBlock(block []byte) {
 
 // joinBlocks empties the buffer, and returns its contents. It must not run on the event loop.
 func (b *blockBuffer) joinBlocks() []byte {
-	output := make([]byte, 0, b.byteCount)
+	output := bufferpool.Allocate(b.byteCount)
 	for _, block := range b.blocks {
 		output = appendInSteps(output, aliasString(block))
 	}
@@ -31,8 +31,12 @@ func (b *blockBuffer) joinBlocks() []byte {
 // appendInSteps is append, in copies of at most maxCopyBytes.
 func appendInSteps(output []byte, text string) []byte {
 	for ; len(text) > maxCopyBytes; text = text[maxCopyBytes:] {
-		output = append(output, text[:maxCopyBytes]...)
-		runtime.Gosched()
+		output = appendStep(output, text[:maxCopyBytes])
 	}
 	return append(output, text...)
 }
+
+// appendStep is a call, at whose entry the runtime can preempt the goroutine. A yield would wake another thread.
+//
+//go:noinline
+func appendStep(output []byte, text string) []byte { return append(output, text...) }

@@ -4,6 +4,8 @@ import (
 	"strings"
 
 	"github.com/tidwall/gjson"
+
+	"github.com/floorguard/floorguard/internal/base/jsonscan"
 )
 
 // maxMessageListDepth allows a batch of conversations.
@@ -14,7 +16,7 @@ const maxMessageListDepth = 2
 // not enough: one value for two media of different sizes crashes the engine.
 func (o *jsonObject) clearMediaUUIDs(name string) {
 	messages := o.getField(name)
-	if !strings.Contains(messages, `uuid"`) && !strings.Contains(messages, `\u00`) {
+	if !containsString(messages, "uuid") {
 		return
 	}
 	var output []byte
@@ -29,6 +31,25 @@ func (o *jsonObject) clearMediaUUIDs(name string) {
 	})
 	if offset > 0 {
 		o.setField(name, aliasString(appendInSteps(output, messages[offset:])))
+	}
+}
+
+// containsString reports whether any key or value within the valid JSON text decodes to name, which has only ASCII
+// letters. A search for its bytes would be slow in text that has many of them.
+func containsString(text, name string) bool {
+	cursor := jsonscan.Cursor{Text: text}
+	for {
+		distance := strings.IndexByte(text[cursor.Offset:], '"')
+		if distance < 0 {
+			return false
+		}
+		cursor.Offset += distance
+		start := cursor.Offset
+		raw := cursor.ReadString()
+		mayBeEscapedName := len(raw) <= len(name)*len(`\u0000`) && strings.Contains(raw, `\u00`)
+		if raw == name || mayBeEscapedName && gjson.Parse(text[start:cursor.Offset]).Str == name {
+			return true
+		}
 	}
 }
 

@@ -71,9 +71,17 @@ func (r *relay) HandleHead(head httpclient.Head) error {
 	case head.ContentLength > maxBytes:
 		return errOutputTooLarge
 	case head.ContentLength > 0:
-		r.body = make([]byte, 0, head.ContentLength)
+		r.body = bufferpool.Allocate(head.ContentLength)
 	}
 	return nil
+}
+
+// GetFreeBuffer implements httpclient.BodyCollector.
+func (r *relay) GetFreeBuffer() []byte {
+	if r.head.Status != http.StatusOK || r.request.isStream {
+		return nil
+	}
+	return r.body[len(r.body):cap(r.body)]
 }
 
 func (r *relay) HandleBody(data []byte) error {

@@ -76,6 +76,13 @@ type Handler interface {
 	HandleEnd(err error)
 }
 
+// BodyCollector is a Handler that may have no use for a body until its end.
+type BodyCollector interface {
+	// GetFreeBuffer returns the memory to which HandleBody would copy the rest of a body of known length, or nil.
+	// HandleBody may then get data that is already there.
+	GetFreeBuffer() []byte
+}
+
 // Exchange is one request and its response. The zero value is ready for Send, and so is one that has ended.
 type Exchange struct {
 	handler          Handler

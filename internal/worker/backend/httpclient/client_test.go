@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -76,6 +77,61 @@ func TestBodiesOfAnySizeAreEchoed(t *testing.T) {
 			}, time.Minute, time.Millisecond)
 			_, err := fetchResponse(client, Request{Path: "/"})
 			require.NoError(t, err)
+		})
+	}
+}
+
+// collector is a recorder that is also a BodyCollector.
+type collector struct {
+	recorder
+	directBytes int
+}
+
+func (c *collector) HandleHead(head Head) error {
+	c.body = make([]byte, 0, head.ContentLength)
+	return nil
+}
+
+func (c *collector) GetFreeBuffer() []byte { return c.body[len(c.body):cap(c.body)] }
+
+func (c *collector) HandleBody(data []byte) error {
+	if &data[0] == &c.GetFreeBuffer()[0] {
+		c.directBytes += len(data)
+	}
+	return c.recorder.HandleBody(data)
+}
+
+func TestLongBodyIsReadIntoTheHandlersMemory(t *testing.T) {
+	for name, newServer := range map[string]func(http.Handler) *httptest.Server{"http": httptest.NewServer, "https": httptest.NewTLSServer} {
+		t.Run(name, func(t *testing.T) {
+			server := newServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				body, _ := io.ReadAll(request.Body)
+				writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
+				for part := range slices.Chunk(body, 100_001) {
+					_, _ = writer.Write(part)
+					writer.(http.Flusher).Flush()
+					time.Sleep(time.Millisecond)
+					if request.URL.Path == "/truncated" {
+						return
+					}
+				}
+			}))
+			defer server.Close()
+			client := newClient(t, server.URL, server.Client().Transport.(*http.Transport).TLSClientConfig)
+			fetch := func(request Request) (*collector, error) {
+				response := &collector{recorder: recorder{ended: make(chan error, 1)}}
+				client.Send(new(Exchange), request, response)
+				return response, <-response.ended
+			}
+			for _, byteCount := range []int{3 << 20, 1, 200_003, bufferBytes + 1, 1} {
+				expected := bytes.Repeat([]byte("0123456789"), byteCount)[:byteCount]
+				response, err := fetch(Request{Path: "/", Body: expected})
+				require.NoError(t, err)
+				require.True(t, bytes.Equal(expected, response.body), "%d of %d bytes", len(response.body), byteCount)
+				require.GreaterOrEqual(t, response.directBytes, byteCount-2*bufferBytes)
+			}
+			_, err := fetch(Request{Path: "/truncated", Body: make([]byte, 1<<20)})
+			require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 		})
 	}
 }

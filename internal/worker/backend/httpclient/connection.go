@@ -13,7 +13,11 @@ import (
 	"github.com/floorguard/floorguard/internal/net/eventloop"
 )
 
-const bufferBytes = 64 << 10
+const (
+	bufferBytes = 64 << 10
+	// maxDirectReadBytes bounds one system call, during which a garbage collection cannot stop the goroutine.
+	maxDirectReadBytes = 512 << 10
+)
 
 // errIdleInput ends an exchange that began just as the server closed the idle connection, or wrote to it.
 var errIdleInput = errors.New("the server closed an idle connection")
@@ -67,7 +71,8 @@ func (c *connection) handleInput() (hasEnded bool) {
 	buffer := buffers.Get().(*[bufferBytes]byte)
 	defer buffers.Put(buffer)
 	for hasRead := false; ; hasRead = c.parser.state != stateHead {
-		count, readErr := c.stream.Read(buffer[:])
+		target := c.prepareRead(buffer[:])
+		count, readErr := c.stream.Read(target)
 		isDrained := errors.Is(readErr, eventloop.ErrWouldBlock)
 		x := c.exchange.Load()
 		if isDrained && count == 0 {
@@ -79,7 +84,7 @@ func (c *connection) handleInput() (hasEnded bool) {
 		if x == nil {
 			return !c.endExchange(false, errIdleInput)
 		}
-		excessBytes, err := c.parser.parseInput(buffer[:count], x.handler)
+		excessBytes, err := c.parser.parseInput(target[:count], x.handler)
 		switch {
 		case err != nil:
 			return !c.endExchange(false, err)
@@ -96,6 +101,24 @@ func (c *connection) handleInput() (hasEnded bool) {
 			return !c.endExchange(false, readErr)
 		}
 	}
+}
+
+// prepareRead returns the target of the next read: the handler's own memory for a long body, or else buffer.
+func (c *connection) prepareRead(buffer []byte) []byte {
+	var free []byte
+	if x := c.exchange.Load(); x != nil && c.parser.state == stateBody && c.parser.remainingBytes > len(buffer) {
+		if collector, isCollector := x.handler.(BodyCollector); isCollector {
+			free = collector.GetFreeBuffer()
+		}
+	}
+	if len(free) < c.parser.remainingBytes || len(free) == 0 {
+		c.socket.ExpectInput(0)
+		return buffer
+	}
+	c.socket.ExpectInput(c.parser.remainingBytes)
+	c.socket.ExtendReadBudget(maxDirectReadBytes)
+	// The end goes to buffer, which shows any input after the body.
+	return free[:min(c.parser.remainingBytes-len(buffer)/2, maxDirectReadBytes)]
 }
 
 // handleClose runs after the last handleInput.
