@@ -193,7 +193,7 @@ func (g *gateway) countOutcome(r *request) {
 		g.result.Counts["failed: "+outcome.Cause.String()]++
 		return
 	}
-	if !r.HasOutput {
+	if !r.Delivery.HasOutput {
 		g.result.Violations["a ticket completed without a worker's result"]++
 	}
 	g.result.Completed[r.tenantIndex].Add(outcome)
@@ -213,7 +213,7 @@ func (g *gateway) countOutcome(r *request) {
 func (g *gateway) isReady() bool {
 	now := g.lock()
 	defer g.mutex.Unlock()
-	return g.machine.HasStarted() && g.machine.GetClusterTime(now) != 0
+	return g.machine.Guards.HasStarted() && g.machine.GetClusterTime(now) != 0
 }
 
 func (g *gateway) isIdle() bool {

@@ -79,7 +79,7 @@ func (g *gateway) Deliver(request *lifecycle.Request, data []byte) {
 	} else {
 		x.writeBodyPart(data)
 	}
-	if x.Attempt.Stream && x.HasDeliveredContent && x.conn.GetUnsentBytes() <= maxQueuedWriteBytes {
+	if x.Attempt.Stream && x.Delivery.HasDeliveredContent && x.conn.GetUnsentBytes() <= maxQueuedWriteBytes {
 		g.writes.push(g.machine.GetTime(), x.conn.GetConn(), x.Status.Class)
 	} else {
 		g.markClientDirty(x.conn)
@@ -87,7 +87,7 @@ func (g *gateway) Deliver(request *lifecycle.Request, data []byte) {
 }
 
 func (x *exchange) writeEvents(data []byte) {
-	if !x.HasDeliveredContent {
+	if !x.Delivery.HasDeliveredContent {
 		x.conn.MarkOutput()
 	}
 	x.startStream(&x.gateway.scratch)
@@ -147,11 +147,11 @@ func (x *exchange) endStream(code string, lastEvent []byte) {
 
 // writeBodyPart writes a part of a large response, which a lookup wraps in the status object.
 func (x *exchange) writeBodyPart(data []byte) {
-	if x.StreamedBytes == 0 {
+	if x.Delivery.StreamedBytes == 0 {
 		prefix, suffix := x.getBodyWrapper()
 		headers := &x.gateway.scratch.headers
 		x.startHeaders(headers, "application/json")
-		x.conn.StartResponse(*headers, int64(len(prefix)+len(suffix))+int64(x.OutputBytes))
+		x.conn.StartResponse(*headers, int64(len(prefix)+len(suffix))+int64(x.Delivery.OutputBytes))
 		x.conn.WriteBody(prefix)
 	}
 	x.conn.WriteBody(data)

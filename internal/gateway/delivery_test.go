@@ -70,7 +70,7 @@ func TestIdleStreamGetsKeepalivesAndThenAnErrorEvent(t *testing.T) {
 		x.writeKeepalive(now)
 	}
 	require.Equal(t, bytes.Repeat(keepaliveComment, 2), recorder.body)
-	require.False(t, x.HasDeliveredContent || x.StreamedBytes > 0)
+	require.False(t, x.Delivery.HasDeliveredContent || x.Delivery.StreamedBytes > 0)
 	x.writeError(&x.gateway.scratch, errorsByCause[protocol.CodeTimeout])
 	require.Contains(t, string(recorder.body), `data: {"error":`)
 	require.Equal(t, 1, recorder.headCount)

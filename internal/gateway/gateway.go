@@ -381,7 +381,7 @@ func (g *gateway) getClusterTime() protocol.Time { return g.machine.GetClusterTi
 // checkReadiness requires the registration and every shard's leader at first, and later only CanServe.
 func (g *gateway) checkReadiness() error {
 	g.mutex.Lock()
-	canServe, hasStarted := g.machine.CanServe(), g.machine.HasStarted()
+	canServe, hasStarted := g.machine.Guards.CanServe(), g.machine.Guards.HasStarted()
 	isRegistered := g.machine.GetCatalog().Gateways.Find(g.endpoint.Incarnation) != nil
 	g.mutex.Unlock()
 	switch {
@@ -399,7 +399,7 @@ func (g *gateway) checkReadiness() error {
 func (g *gateway) getWeight() int {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return g.machine.GetWeight()
+	return g.machine.Guards.GetWeight()
 }
 
 // drain waits for the open requests, until DrainTimeout or the end of the epoch, after which none can complete.

@@ -447,7 +447,7 @@ func (x *exchange) HandleDisconnect() {
 	g := x.gateway
 	now := g.lock()
 	if x.conn != nil {
-		if x.Attempt.Stream && x.HasDeliveredContent && x.conn.IsMarkedOutputLost() {
+		if x.Attempt.Stream && x.Delivery.HasDeliveredContent && x.conn.IsMarkedOutputLost() {
 			x.RetractContent()
 		}
 		x.conn = nil

@@ -23,7 +23,7 @@ func (g *gateway) prefetchUpdates(updates []protocol.Update) {
 		prefetch.Value(&x.charge)
 		prefetch.Value(&x.idBuffer)
 		if update.State == protocol.StateClosed {
-			prefetch.Slice(request.Response)
+			prefetch.Slice(request.Delivery.Response)
 		} else {
 			prefetch.Slice(request.Body)
 		}

@@ -164,9 +164,9 @@ func (x *exchange) newStatusObject() statusObject {
 func (x *exchange) renderStatus() []byte {
 	status := x.newStatusObject()
 	if x.Status.Outcome.BackendStatus != 0 {
-		status.BackendError = findErrorObject(x.Response)
-	} else if len(x.Response) > 0 && status.State == "completed" {
-		return append(append(openResponseField(encodeJSON(status)), x.Response...), '}')
+		status.BackendError = findErrorObject(x.Delivery.Response)
+	} else if len(x.Delivery.Response) > 0 && status.State == "completed" {
+		return append(append(openResponseField(encodeJSON(status)), x.Delivery.Response...), '}')
 	}
 	needsResponse := status.State == "completed" && !x.Status.Stream && !x.Async
 	if failure := x.findOutputFailure(); failure != nil && (needsResponse || x.Status.IsCredited) {

@@ -143,7 +143,7 @@ func (x *exchange) chooseRetryDelay(failure *apiError) time.Duration {
 	if failure.status == http.StatusTooManyRequests {
 		delay = max(x.Status.ShedFor, minRetryDelay<<x.retryCount, x.getTimeToFloor())
 	}
-	return max(delay, x.RetryAfter) + rand.N(delay*4/5)
+	return max(delay, x.Delivery.RetryAfter) + rand.N(delay*4/5)
 }
 
 // hasWorkerError reports whether the ticket failed with a cause for which its worker sends an error object.
@@ -157,11 +157,11 @@ func (x *exchange) writeError(scratch *responseScratch, failure *apiError) {
 	failure = x.refineRefusal(failure)
 	scratch.body = failure.appendBody(scratch.body[:0])
 	body := scratch.body
-	if x.hasWorkerError() && gjson.GetBytes(x.Response, "error").IsObject() {
-		body = x.Response
+	if x.hasWorkerError() && gjson.GetBytes(x.Delivery.Response, "error").IsObject() {
+		body = x.Delivery.Response
 	}
 	body = x.convertErrorBody(body, failure.status)
-	if x.StreamedBytes > 0 && !x.Attempt.Stream {
+	if x.Delivery.StreamedBytes > 0 && !x.Attempt.Stream {
 		x.endBody(failure.code)
 		return
 	}
@@ -179,7 +179,7 @@ func (x *exchange) writeError(scratch *responseScratch, failure *apiError) {
 	if shouldRetry && x.IsKeyUnchecked() {
 		headers.add("Floorguard-Ticket-Unknown", "true")
 	}
-	if shouldRetry || x.RetryAfter > 0 {
+	if shouldRetry || x.Delivery.RetryAfter > 0 {
 		delay := x.chooseRetryDelay(failure)
 		headers.addInteger("Retry-After", int64((delay+time.Second-1)/time.Second), "")
 		headers.addInteger("retry-after-ms", delay.Milliseconds(), "")
@@ -241,7 +241,7 @@ func (g *gateway) Finish(request *lifecycle.Request) {
 	switch {
 	case failure != nil:
 		x.writeError(&g.scratch, failure)
-	case x.StreamedBytes > 0 && !x.Attempt.Stream:
+	case x.Delivery.StreamedBytes > 0 && !x.Attempt.Stream:
 		x.endBody(successLabel)
 	case x.Kind == lifecycle.KindUsage:
 		x.writeSuccess(&g.scratch, x.renderUsage(x.Usage, nil))
@@ -250,7 +250,7 @@ func (g *gateway) Finish(request *lifecycle.Request) {
 	case x.Attempt.Stream:
 		x.completeStream()
 	default:
-		x.writeSuccess(&g.scratch, x.Response)
+		x.writeSuccess(&g.scratch, x.Delivery.Response)
 	}
 }
 
@@ -274,7 +274,7 @@ func (x *exchange) findFailure() *apiError {
 		return nil
 	case x.Kind != lifecycle.KindExecute && (x.Status.State == protocol.StateNotFound || !x.hasTicket()):
 		return errRequestNotFound
-	case x.Kind != lifecycle.KindExecute && x.StreamedBytes == 0:
+	case x.Kind != lifecycle.KindExecute && x.Delivery.StreamedBytes == 0:
 		return nil
 	case x.Status.Outcome.Cause != protocol.CodeNone:
 		return x.gateway.newOutcomeError(&x.Status)
@@ -285,11 +285,11 @@ func (x *exchange) findFailure() *apiError {
 // findOutputFailure returns why a completed request has no output, or nil.
 func (x *exchange) findOutputFailure() *apiError {
 	switch {
-	case x.HasOutput:
+	case x.Delivery.HasOutput:
 		return nil
 	case x.Status.IsCredited:
 		return errResultLost
-	case x.IsOutputUnavailable:
+	case x.Delivery.IsOutputUnavailable:
 		return errResultUnavailable
 	default:
 		return errResultExpired

@@ -60,7 +60,7 @@ func (g *gateway) ReadResultStore(read lifecycle.StoreRead) {
 		now := g.lock()
 		defer g.unlock()
 		if g.peers.Err() == nil {
-			g.machine.HandleStoreRead(now, &read, output, err)
+			g.machine.Workers.HandleStoreRead(now, &read, output, err)
 		}
 	}()
 }

@@ -77,7 +77,7 @@ func TestIdleGatewayUsesOnlyItsCell(t *testing.T) {
 	require.Len(t, h.idleCounts, 3*(testCellCount-1))
 	for _, sent := range h.idleCounts {
 		assert.Contains(t, testCellMembers, sent.guard.member)
-		assert.Equal(t, h.firstCountedWindow, sent.Counts[0].From, "each message must replace those that are lost")
+		assert.Equal(t, h.counts.getFirstWindow(), sent.Counts[0].From, "each message must replace those that are lost")
 	}
 }
 
@@ -121,13 +121,13 @@ func TestRefusalForAnotherCellIsCountedInASession(t *testing.T) {
 	index := slices.IndexFunc(allCounts, func(counts protocol.Counts) bool { return len(counts.Shed) > 0 })
 	require.GreaterOrEqual(t, index, 0)
 	counts := allCounts[index]
-	assert.Equal(t, h.firstCountedWindow, counts.From, "the leader may have received no idle counts")
+	assert.Equal(t, h.counts.getFirstWindow(), counts.From, "the leader may have received no idle counts")
 	require.Len(t, counts.Shed, 1)
 	assert.Equal(t, window, counts.Shed[0].Window)
 
 	h.runFor(2 * time.Second)
-	assert.True(t, h.sessions[0].isDormant)
-	assert.Greater(t, h.sessions[0].counter.idleFrom, window)
+	assert.True(t, h.shards[0].session.isDormant())
+	assert.Greater(t, h.shards[0].counter.idleFrom, window)
 }
 
 func TestStoppingGatewaySendsFinalCountsToEveryCell(t *testing.T) {
@@ -150,7 +150,7 @@ func TestLossOfTheCellsGuardsDelaysOtherTenantsBriefly(t *testing.T) {
 		require.True(t, slices.ContainsFunc(h.batches, isDelivered), "phase %s", phase)
 		for range 50 {
 			h.runFor(100 * time.Millisecond)
-			require.True(t, h.isFresh() && h.CanServe(), "phase %s", phase)
+			require.True(t, h.isFresh() && h.Guards.CanServe(), "phase %s", phase)
 		}
 
 		h.failMembers()

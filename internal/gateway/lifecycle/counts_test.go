@@ -160,7 +160,7 @@ func TestUncountedRefusalsReachAShardThatAStaleCatalogLacked(t *testing.T) {
 		h := newHarness(t, 1, RouteAuto)
 		window := h.GetClusterTime(h.time).Window()
 		h.RecordUncounted(h.time)
-		h.distributeUncounted()
+		h.counts.distributeUncounted()
 		expected := []protocol.WindowSpan{{First: window, Last: window}, {First: window, Last: window}}
 		if !isStale {
 			h.runFor(3 * time.Second)

@@ -1,10 +1,6 @@
 package lifecycle
 
-import (
-	"time"
-
-	"github.com/floorguard/floorguard/internal/net/protocol"
-)
+import "time"
 
 // The time constants of delayMeter.mean and delayMeter.peak. A starved machine stalls at random, so its mean is often
 // low for a moment.
@@ -31,39 +27,35 @@ func (d *delayMeter) addRequest(inputAge time.Duration) {
 	d.requestCount++
 }
 
-// measureDelay adds the tick's sample: the wait for this process, and the round trip to the fastest leader.
-func (m *Machine) measureDelay() {
-	meter := &m.delay
-	wait := m.now - m.nextTick
+func (d *delayMeter) getPeak() time.Duration { return d.peak }
+
+// hasStalled reports whether a tick was late within delayPeakTime.
+func (d *delayMeter) hasStalled(now time.Duration) bool { return now-d.stalledAt < delayPeakTime }
+
+// addSample adds the tick's sample: the wait for this process, and the round trip to the fastest leader.
+func (d *delayMeter) addSample(e *environment) {
+	wait := e.now - e.nextTick
 	if wait > lightTickInterval {
-		meter.stalledAt = m.now
+		d.stalledAt = e.now
 	}
-	if meter.requestCount > 0 {
-		wait = max(wait, meter.inputAgeSum/time.Duration(meter.requestCount))
+	if d.requestCount > 0 {
+		wait = max(wait, d.inputAgeSum/time.Duration(d.requestCount))
 	}
-	roundTrip := m.config.DecisionTimeout
-	for _, s := range m.sessions {
-		if !s.isDormant {
-			roundTrip = min(roundTrip, s.lastRoundTrip)
+	roundTrip := e.config.DecisionTimeout
+	for _, s := range e.shards {
+		if !s.session.isDormant() {
+			roundTrip = min(roundTrip, s.batches.getLastRoundTrip())
 		}
 	}
-	if m.cellSession != nil {
-		elapsed := m.now - meter.lastTick
-		meter.mean = smoothDelay(meter.mean, min(wait+roundTrip, m.config.DecisionTimeout), elapsed, delayMeanTime)
-		meter.peak = max(smoothDelay(meter.peak, meter.mean, elapsed, delayPeakTime), meter.mean)
+	if e.cell != nil {
+		elapsed := e.now - d.lastTick
+		d.mean = smoothDelay(d.mean, min(wait+roundTrip, e.config.DecisionTimeout), elapsed, delayMeanTime)
+		d.peak = max(smoothDelay(d.peak, d.mean, elapsed, delayPeakTime), d.mean)
 	}
-	*meter = delayMeter{mean: meter.mean, peak: meter.peak, lastTick: m.now, stalledAt: meter.stalledAt}
+	*d = delayMeter{mean: d.mean, peak: d.peak, lastTick: e.now, stalledAt: d.stalledAt}
 }
 
 // smoothDelay returns the moving average after a sample that held for elapsed.
 func smoothDelay(average, sample, elapsed, timeConstant time.Duration) time.Duration {
 	return average + time.Duration(float64(sample-average)*float64(elapsed)/float64(elapsed+timeConstant))
-}
-
-// GetWeight returns ShardReply.Weight of the cell's leader if it answers, or else protocol.MaxWeight.
-func (m *Machine) GetWeight() int {
-	if s := m.cellSession; s != nil && s.weight != 0 && s.isLive(m.uptime) {
-		return s.weight
-	}
-	return protocol.MaxWeight
 }

@@ -35,7 +35,7 @@ func TestDepartureAndLostContentAreRestatedOnANewLink(t *testing.T) {
 	h.acks = nil
 	h.runFor(100 * time.Millisecond)
 	h.connectWorker()
-	require.Equal(t, []protocol.Ack{request.newContentAck(false)}, h.acks)
+	require.Equal(t, []protocol.Ack{newContentAck(request, false)}, h.acks)
 	require.Equal(t, 2, h.detaches)
 }
 
@@ -48,15 +48,15 @@ func TestSessionIsNotSynchronizedWhileAResentAttemptWaitsForCredit(t *testing.T)
 	}
 	h.runFor(200 * time.Millisecond)
 	require.Len(t, h.takeItems().Attempts, attemptCount)
-	h.openSession(h.sessions[0], h.sessions[0].route)
+	h.shards[0].session.open(h.shards[0].route.guard)
 	h.runFor(time.Millisecond)
 	h.silentShards[0] = true
 	for range 3 { // A batch follows the one that uses up the credit.
-		h.scheduleBatch(h.sessions[0])
+		h.shards[0].session.scheduleBatch()
 		h.runFor(2 * time.Millisecond)
 	}
 	h.silentShards[0] = false
-	h.scheduleBatch(h.sessions[0])
+	h.shards[0].session.scheduleBatch()
 	h.runFor(200 * time.Millisecond)
 	resentCount := 0
 	for _, batch := range h.batches {

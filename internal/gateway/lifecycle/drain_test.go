@@ -32,7 +32,7 @@ func TestDrainTimeoutFailsNoKeylessRequestWhoseCompletionIsReported(t *testing.T
 		}
 		require.Len(t, h.finished, 1)
 		require.Equal(t, EndAnswered, request.EndReason)
-		require.Equal(t, response, request.Response)
+		require.Equal(t, response, request.Delivery.Response)
 	}
 }
 
@@ -77,7 +77,7 @@ func TestDrainTimeoutDeliversAnInlineResponse(t *testing.T) {
 		h.update(request, protocol.Update{State: protocol.StateClosed, Worker: 1, Outcome: completion})
 		require.Len(t, h.finished, 1)
 		require.Equal(t, EndAnswered, request.EndReason)
-		require.Equal(t, response, request.Response)
+		require.Equal(t, response, request.Delivery.Response)
 	}
 }
 

@@ -39,7 +39,7 @@ func TestDuplicatesWithoutAClientShareOneHold(t *testing.T) {
 				requests[0],
 				protocol.Update{State: protocol.StateClosed, Outcome: protocol.Outcome{Cause: protocol.CodeTimeout}},
 			)
-			require.Empty(t, h.duplicates)
+			require.Empty(t, h.tickets.duplicates)
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"iter"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/base/clock"
@@ -8,7 +9,7 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
-// environment is the state that a Machine shares with its GuardClient and WorkerClient.
+// environment is the state that all parts of a Machine read: the time, the catalog and the shards.
 type environment struct {
 	config     Config
 	output     Output
@@ -24,20 +25,22 @@ type environment struct {
 	lastPause timeSpan
 	// outputDelay is Machine.GetOutputDelay.
 	outputDelay time.Duration
+	// isStopping is set by Machine.Stop, and refusesRequests also by Machine.RefuseRequests.
+	isStopping, refusesRequests bool
 
 	catalog *catalog.Catalog
 	// workersVersion is the version of the last change of catalog.Workers.
 	workersVersion uint64
-	// guardFrameAt is the uptime of the last reply, pong or catalog from any guard.
-	guardFrameAt time.Duration
-	sessions     []*session // by shard
-	// cellSession is the element of sessions for the gateway's cell, or nil. The first was set at the uptime cellFoundAt.
-	cellSession *session
-	cellFoundAt time.Duration
-	// uncountedAfterCatalog keeps the windows of RecordUncounted until the catalog has passed them,
-	// for the shards that it may lack.
-	uncountedAfterCatalog protocol.WindowSpan
+	shards         []*shardState // by ID
+	// cell is the element of shards for the gateway's cell, or nil.
+	cell *shardState
 }
+
+// minRecordedPause is above the delays of a busy scheduler, which would otherwise make most windows incomplete.
+const minRecordedPause = 100 * time.Millisecond
+
+// timeSpan is an inclusive range of monotonic times.
+type timeSpan struct{ first, last time.Duration }
 
 func (e *environment) setTime(now time.Duration) {
 	elapsed := now - e.now
@@ -49,4 +52,42 @@ func (e *environment) setTime(now time.Duration) {
 	e.now = now
 }
 
-func (e *environment) isFresh() bool { return IsCatalogFresh(e.catalog, e.clock.Now(e.now)) }
+// scheduleTick makes the next tick run no later than at.
+func (e *environment) scheduleTick(at time.Duration) { e.nextTick = min(e.nextTick, at) }
+
+// getClusterTime returns 0 until the clock is synchronized.
+func (e *environment) getClusterTime() protocol.Time { return e.clock.Now(e.now) }
+
+func (e *environment) isFresh() bool { return IsCatalogFresh(e.catalog, e.getClusterTime()) }
+
+// findShard returns the shard that owns the tenant, or nil.
+func (e *environment) findShard(id protocol.TenantID) *shardState {
+	if tenant := e.catalog.GetTenant(id); tenant != nil && int(tenant.Shard) < len(e.shards) {
+		return e.shards[tenant.Shard]
+	}
+	return nil
+}
+
+// MayHaveUnreadDisconnect reports whether the request is keyless, has had no output, and was open during a pause of
+// this process. Output to a client that left meanwhile would be billed.
+func (e *environment) MayHaveUnreadDisconnect(request *Request) bool {
+	return request.ReceivedAt < e.lastPause.last && request.isKeyless() && request.Delivery.StreamedBytes == 0
+}
+
+// ListStreams yields the admitted streams whose clients are connected, and which arrived at least minAge ago.
+// Its cost does not depend on the count of younger requests.
+func (e *environment) ListStreams(minAge time.Duration) iter.Seq[*Request] {
+	return func(yield func(*Request) bool) {
+		for _, s := range e.shards {
+			for request := range s.requests.all {
+				if e.now-request.ReceivedAt < minAge {
+					break
+				}
+				isOpenStream := request.Kind == KindExecute && request.Attempt.Stream && request.phase >= phaseHolding
+				if isOpenStream && !request.client.isAbandoned() && !yield(request) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -45,13 +45,13 @@ func TestSilentRouteIsTestedWithFewGuards(t *testing.T) {
 	h := newHarness(t, 1, RouteDirect)
 	h.addGuards(20)
 	h.runFor(10 * time.Millisecond)
-	session := h.sessions[0]
+	session := h.shards[0]
 	for _, expected := range []int{2, 3, 5, 5} {
 		h.setTime(h.now + time.Microsecond)
 		h.Guards.testRoutes(session)
 		pinged := slices.DeleteFunc(slices.Clone(h.guards), func(guard *Guard) bool { return guard.pingedAt != h.now })
 		assert.Len(t, pinged, expected)
-		assert.Contains(t, pinged, session.route)
+		assert.Contains(t, pinged, session.route.guard)
 	}
 }
 
@@ -67,7 +67,7 @@ func TestRelaysSpreadEvenlyOverTheFollowersOfTheCell(t *testing.T) {
 	random, counts := rand.New(rand.NewPCG(1, 0)), map[protocol.MemberID]int{}
 	for range gatewayCount {
 		table.incarnation = protocol.Incarnation(random.Uint64())
-		counts[table.chooseRoute(&session{shard: 1}, time.Minute, 0).member]++
+		counts[table.chooseRoute(&shardState{id: 1}, time.Minute, 0).member]++
 	}
 	require.Len(t, counts, 2)
 	assert.InEpsilon(t, gatewayCount/2, counts[2], 0.1)
@@ -98,10 +98,10 @@ func TestGuardsOfLargeClusterArePingedLessOftenUnlessSilent(t *testing.T) {
 			pingTimes[guard] = append(pingTimes[guard], guard.pingedAt)
 		}
 	}
-	assert.InDelta(t, 4, len(slices.Compact(pingTimes[h.sessions[0].route])), 1)
+	assert.InDelta(t, 4, len(slices.Compact(pingTimes[h.shards[0].route.guard])), 1)
 	assert.InDelta(t, 4, len(slices.Compact(pingTimes[h.guards[20]])), 1)
 
-	route := h.sessions[0].route
+	route := h.shards[0].route.guard
 	h.paused[route] = true
 	h.runFor(idleHeartbeatInterval + idleTickInterval)
 	assert.NotZero(t, route.silentSince, "a route that stops delivering must be pinged")

@@ -150,6 +150,6 @@ func TestStallHoldsNoRequestAtTheUsualRate(t *testing.T) {
 	l.roundTrip = time.Hour
 	for range 400 {
 		l.offer(1, 0, time.Millisecond)
-		require.Empty(t, l.sessions[0].holdingGates)
+		require.Empty(t, l.shards[0].holdingGates)
 	}
 }

@@ -46,7 +46,7 @@ func TestKeyedRequestIsShedOnlyIfItsIDIsFree(t *testing.T) {
 			request := h.submit(newRequest(tenant))
 			sent := h.takeItems()
 			require.Empty(t, sent.Attempts)
-			require.Equal(t, []protocol.Query{request.newKeyQuery()}, sent.Queries)
+			require.Equal(t, []protocol.Query{newQuery(request)}, sent.Queries)
 
 			h.update(request, test.answer)
 			if !test.isTaken {
@@ -58,7 +58,7 @@ func TestKeyedRequestIsShedOnlyIfItsIDIsFree(t *testing.T) {
 			require.Equal(t, []uint64{request.Attempt.Handle}, h.takeAttemptHandles())
 			h.update(request, protocol.Update{State: protocol.StateQueued, Replayed: true})
 			require.Equal(t, phaseHolding, request.phase)
-			require.Zero(t, h.sessions[0].lookupQuota.count)
+			require.Zero(t, h.shards[0].attempts.lookupQuota.count)
 		}
 	}
 }
@@ -114,7 +114,7 @@ func TestRetryThatWaitedInItsSocketIsLookedUp(t *testing.T) {
 	retry := newRequest(bestEffortTenant)
 	retry.InputAge = h.config.DecisionTimeout
 	h.submit(retry)
-	require.Equal(t, []protocol.Query{retry.newKeyQuery()}, h.takeItems().Queries)
+	require.Equal(t, []protocol.Query{newQuery(retry)}, h.takeItems().Queries)
 }
 
 func TestRetryOfAnUnheldTicketPassesItsTenantsFlood(t *testing.T) {
@@ -150,7 +150,7 @@ func TestGatewayThatCannotReceiveStopsUsingTheFloor(t *testing.T) {
 	sentCount := len(h.takeAttemptHandles())
 	require.LessOrEqual(t, time.Duration(sentCount)*time.Millisecond, minAcknowledgementTimeout/2+busyTickInterval)
 
-	h.Guards.HandleGuardDisconnect(h.time, h.sessions[0].route)
+	h.Guards.HandleGuardDisconnect(h.time, h.shards[0].route.guard)
 	h.runFor(busyTickInterval)
 	require.Empty(t, h.takeAttemptHandles(), "the next route is as silent")
 
@@ -181,8 +181,8 @@ func TestRetryWhoseKeyIsFoundPrecedesTheAttemptsThatWaitForCredit(t *testing.T) 
 	retry := newRequest(bestEffortTenant)
 	retry.OverBudget = true
 	b.update(b.submit(retry), protocol.Update{State: protocol.StateClosed})
-	require.Greater(t, len(b.sessions[0].pending.bestEffort), 100)
-	oldest := b.sessions[0].pending.bestEffort[0]
+	require.Greater(t, len(b.shards[0].attempts.bestEffort), 100)
+	oldest := b.shards[0].attempts.bestEffort[0]
 	b.runFor(maxFlushInterval)
 	require.True(t, retry.Attempt.Resent, "it needs none of the attempts' credit")
 	require.False(t, oldest.Attempt.Resent)

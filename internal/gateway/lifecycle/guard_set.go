@@ -108,7 +108,7 @@ func (g *GuardClient) selectGuards() {
 	var candidates []*Guard
 	for _, guard := range g.set.known {
 		guard.isInCell = len(g.catalog.Shards) == 1 || g.config.Routing == RouteDirect ||
-			g.cellSession != nil && slices.Contains(g.catalog.Shards[g.cellSession.shard].Replicas, guard.member)
+			g.cell != nil && slices.Contains(g.catalog.Shards[g.cell.id].Replicas, guard.member)
 		if guard.isInCell {
 			guard.isFallback = false
 		} else if !guard.isFallback {
@@ -119,7 +119,7 @@ func (g *GuardClient) selectGuards() {
 	for index, guard := range g.set.known {
 		// Only its pong tells the member of a configured address that the catalog lacks.
 		isNeeded := guard.isInCell || guard.isFallback || g.uptime < guard.neededUntil ||
-			guard.member == 0 && g.cellSession != nil
+			guard.member == 0 && g.cell != nil
 		switch {
 		case isNeeded && !guard.isDialed:
 			g.dialGuard(guard)
@@ -146,7 +146,7 @@ func (g *GuardClient) selectFallbacks(candidates []*Guard) {
 		}
 	}
 	expectedCount := 1
-	if g.cellSession == nil {
+	if g.cell == nil {
 		expectedCount = initialFallbackCount
 	} else if usableCount < minUsableGuards {
 		expectedCount++
@@ -192,4 +192,15 @@ func (g *GuardClient) listReplicas(shard protocol.ShardID) (replicas []*Guard) {
 		}
 	}
 	return replicas
+}
+
+// sendReplicaQueries sends shardState.replicaQueries to every responsive replica.
+func (g *GuardClient) sendReplicaQueries(s *shardState) {
+	for queries := range slices.Chunk(s.replicaQueries, protocol.MaxBatchItems) {
+		request := &protocol.RedirectRequest{Shard: s.id, Gateway: g.config.Incarnation, Queries: queries}
+		for _, guard := range g.listReplicas(s.id) {
+			g.output.SendToGuard(guard, protocol.FrameRedirectRequest, request)
+		}
+	}
+	s.replicaQueries = nil
 }

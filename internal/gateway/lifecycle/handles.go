@@ -62,3 +62,5 @@ func (t *handleTable) removeRequest(handle uint64) {
 		t.count--
 	}
 }
+
+func (t *handleTable) getCount() int { return t.count }

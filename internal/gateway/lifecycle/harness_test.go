@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	clusterEpoch = protocol.Time(1_800_000_000 * 1e6)
+	clusterStart = protocol.Time(1_800_000_000 * 1e6)
 	// testIncarnation ranks the members 2, 1 and 3 in that order.
 	testIncarnation  = 13
 	testCredit       = 64
@@ -34,7 +34,7 @@ type harness struct {
 	storeReads []StoreRead
 	onFinish   func(*Request)
 
-	t      *testing.T
+	t      testing.TB
 	time   time.Duration
 	inbox  []func()
 	state  *catalog.Catalog
@@ -78,7 +78,7 @@ type harness struct {
 }
 
 // newHarness returns a gateway of three guards that host every shard. All its sessions stay open.
-func newHarness(t *testing.T, shardCount int, routing Routing) *harness {
+func newHarness(t testing.TB, shardCount int, routing Routing) *harness {
 	h := newUnstartedHarness(t)
 	var change catalog.Change
 	for shard := range protocol.ShardID(shardCount) {
@@ -90,15 +90,15 @@ func newHarness(t *testing.T, shardCount int, routing Routing) *harness {
 	h.publish(change)
 	h.start([]string{"a", "b", "c"}, routing)
 	h.runFor(150 * time.Millisecond)
-	for _, s := range h.sessions[1:] {
+	for _, s := range h.shards[1:] {
 		s.settlements.beginWrite(new(DeferredAck))
 	}
 	h.runFor(50 * time.Millisecond)
 	if routing == RouteRelay || shardCount > 1 {
 		h.runFor(settleTime + pingInterval)
 	}
-	for _, s := range h.sessions {
-		require.True(t, s.isLive(h.uptime))
+	for _, s := range h.shards {
+		require.True(t, s.session.isLive())
 	}
 	return h
 }
@@ -123,7 +123,7 @@ func (h *harness) addGuards(count int) {
 	}
 }
 
-func newUnstartedHarness(t *testing.T) *harness {
+func newUnstartedHarness(t testing.TB) *harness {
 	h := &harness{
 		t:               t,
 		time:            time.Second,
@@ -191,7 +191,7 @@ func (h *harness) deliverAfter(delay time.Duration, deliver func()) {
 }
 
 func (h *harness) publish(change catalog.Change) {
-	change.Version, change.Time = h.state.Version+1, clusterEpoch.Add(h.time)
+	change.Version, change.Time = h.state.Version+1, clusterStart.Add(h.time)
 	change.LastWorkerID = max(change.LastWorkerID, h.state.LastWorkerID)
 	h.state = h.state.Apply(&change)
 	for _, guard := range h.guards {
@@ -205,7 +205,7 @@ func (h *harness) sendPong(guard *Guard, sent time.Duration) {
 	pong := &protocol.Pong{
 		Member:      guard.Attachment.(protocol.MemberID),
 		Sent:        sent,
-		Time:        clusterEpoch.Add(h.time),
+		Time:        clusterStart.Add(h.time),
 		CatalogTime: h.state.Time,
 	}
 	for _, shard := range h.state.Shards {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 // The headroom controller limits the processor time that best-effort requests take from a gateway. Its input is how
@@ -16,6 +17,11 @@ import (
 // journal/gateway-headroom.md has the measurements.
 
 const (
+	// The target delay is the shortest deadline over deadlineDivisor: P7 leaves a third of
+	// a deadline for two commits and the wait for a slot.
+	deadlineDivisor = 8
+	minTargetDelay  = 25 * time.Millisecond
+	maxTargetDelay  = 200 * time.Millisecond
 	// The mean wait should stay below the target delay over waitsPerTargetDelay: a request passes its gateway four times.
 	waitsPerTargetDelay = 4
 	// A wait counts as at most maxWaitPressure targets, so that a few old requests do not pass for a queue.
@@ -49,6 +55,9 @@ const (
 	releaseFactor = 4
 )
 
+// MaxOutputDelay is the GetOutputDelay above which the gateway has no capacity for another best-effort stream.
+const MaxOutputDelay = 20 * time.Millisecond
+
 // decayingSum is a sum whose terms lose a factor of e in each time constant.
 type decayingSum struct {
 	value     float64
@@ -74,6 +83,9 @@ func (w *waitMeter) getPressure(now time.Duration) float64 {
 }
 
 type headroomController struct {
+	*environment
+	// targetDelay is the wait before admission that the contracts tolerate.
+	targetDelay time.Duration
 	// contractWaits has the requests that may be in-floor, and allWaits every request.
 	contractWaits, allWaits waitMeter
 	work, usualWork         decayingSum
@@ -91,37 +103,53 @@ type headroomController struct {
 	nextContentionCheck time.Duration
 }
 
+func newHeadroomController(env *environment) headroomController {
+	return headroomController{environment: env, targetDelay: maxTargetDelay}
+}
+
+func (c *headroomController) adoptPlan(plan *catalog.Plan) {
+	target := maxTargetDelay
+	for index := range plan.Contracts {
+		target = min(target, plan.Contracts[index].Deadline/deadlineDivisor)
+	}
+	c.targetDelay = max(target, minTargetDelay)
+}
+
+// recordHostPressure takes ShardReply.HostPressure.
+func (c *headroomController) recordHostPressure(pressure protocol.Pressure) {
+	c.hostPressure.Record(c.now, pressure)
+}
+
 // recordWait takes the time for which a request's head has waited.
-func (m *Machine) recordWait(wait time.Duration, mayBeInFloor bool) {
-	m.updateWorkLimit()
-	pressure := waitsPerTargetDelay * float64(wait) / float64(m.targetDelay)
-	m.headroom.allWaits.addWait(pressure)
+func (c *headroomController) recordWait(wait time.Duration, mayBeInFloor bool) {
+	c.updateWorkLimit()
+	pressure := waitsPerTargetDelay * float64(wait) / float64(c.targetDelay)
+	c.allWaits.addWait(pressure)
 	if mayBeInFloor {
-		m.headroom.contractWaits.addWait(pressure)
+		c.contractWaits.addWait(pressure)
 	}
 }
 
 // updateWorkLimit integrates the pressure, which is 1 at the target. From 2 on, the limit falls as fast as the work
 // decays, which stops the heavy tenants.
-func (m *Machine) updateWorkLimit() {
-	c := &m.headroom
-	elapsed := m.now - c.work.updatedAt
+func (c *headroomController) updateWorkLimit() {
+	elapsed := c.now - c.work.updatedAt
 	if elapsed < limitStepInterval {
 		return
 	}
 	urgentPressure := max(
-		c.contractWaits.getPressure(m.now),
-		min(float64(m.outputDelay)/float64(MaxOutputDelay), maxWaitPressure),
+		c.contractWaits.getPressure(c.now),
+		min(float64(c.outputDelay)/float64(MaxOutputDelay), maxWaitPressure),
 	)
-	pressure := max(urgentPressure, c.allWaits.getPressure(m.now))
-	c.detectStandingQueue(m.now, elapsed, pressure)
-	hostPressure := float64(c.hostPressure.Get(m.now)) / protocol.PressureScale
+	pressure := max(urgentPressure, c.allWaits.getPressure(c.now))
+	c.detectStandingQueue(c.now, elapsed, pressure)
+	hostPressure := float64(c.hostPressure.Get(c.now)) / protocol.PressureScale
 	if hostPressure > 1 {
-		c.hostStandingUntil = m.now + standingGap
+		c.hostStandingUntil = c.now + standingGap
 	}
 	urgentPressure, pressure = max(urgentPressure, hostPressure), max(pressure, hostPressure)
-	work := c.work.decayTo(m.now, workDecayTime)
-	usualWork := c.usualWork.decayTo(m.now, usualWorkTime) / float64(usualWorkTime/workDecayTime)
+	work := c.work.decayTo(c.now, workDecayTime)
+	usualWork := c.usualWork.decayTo(c.now, usualWorkTime) / float64(usualWorkTime/workDecayTime)
 	if pressure <= 1 && c.limit == 0 {
 		return
 	}
@@ -133,15 +161,15 @@ func (m *Machine) updateWorkLimit() {
 		c.limit = min(cmp.Or(c.limit, effectiveLimit), effectiveLimit)
 	}
 	c.limit = max(c.limit*math.Exp(max(1-pressure, -1)*float64(elapsed)/float64(workDecayTime)), minLimit)
-	if m.now >= max(c.standingUntil, c.hostStandingUntil) {
+	if c.now >= max(c.standingUntil, c.hostStandingUntil) {
 		c.limit = max(c.limit, usualWorkMultiple*usualWork)
 	}
 	if pressure <= 1 && c.limit > releaseFactor*max(work, minLimit) {
 		c.limit, c.workByTenant = 0, nil
-	} else if m.now >= c.nextExpiry {
-		c.nextExpiry = m.now + expiryInterval
+	} else if c.now >= c.nextExpiry {
+		c.nextExpiry = c.now + expiryInterval
 		maps.DeleteFunc(c.workByTenant, func(_ protocol.TenantID, sum decayingSum) bool {
-			return m.now-sum.updatedAt > expiryInterval
+			return c.now-sum.updatedAt > expiryInterval
 		})
 	}
 }
@@ -160,14 +188,13 @@ func (c *headroomController) detectStandingQueue(now, elapsed time.Duration, pre
 // getSharedPressure returns ShardRequest.Pressure. A gateway with mostly in-floor requests has little to shed, and the
 // scheduler gives it no more time than its neighbors. If it is merely busy, or stopped by a hypervisor, their shedding
 // would not help it.
-func (m *Machine) getSharedPressure() protocol.Pressure {
-	c := &m.headroom
-	pressure := c.contractWaits.getPressure(m.now)
-	if pressure < minSharedPressure || m.now >= c.standingUntil || m.config.MeasureContention == nil {
+func (c *headroomController) getSharedPressure() protocol.Pressure {
+	pressure := c.contractWaits.getPressure(c.now)
+	if pressure < minSharedPressure || c.now >= c.standingUntil || c.config.MeasureContention == nil {
 		return 0
 	}
-	if m.now >= c.nextContentionCheck {
-		c.isContended, c.nextContentionCheck = m.config.MeasureContention(), m.now+contentionCheckInterval
+	if c.now >= c.nextContentionCheck {
+		c.isContended, c.nextContentionCheck = c.config.MeasureContention(), c.now+contentionCheckInterval
 	}
 	if !c.isContended {
 		return 0
@@ -175,15 +202,14 @@ func (m *Machine) getSharedPressure() protocol.Pressure {
 	return protocol.Pressure(pressure * protocol.PressureScale)
 }
 
-// takeHeadroom counts a best-effort request with byteCount bytes of body, or reports false if it must be shed.
-func (m *Machine) takeHeadroom(tenant protocol.TenantID, byteCount int) bool {
-	m.updateWorkLimit()
-	c := &m.headroom
+// take counts a best-effort request with byteCount bytes of body, or reports false if it must be shed.
+func (c *headroomController) take(tenant protocol.TenantID, byteCount int) bool {
+	c.updateWorkLimit()
 	cost := 1 + float64(byteCount)/bytesPerWorkUnit
 	if c.limit != 0 {
 		own := c.workByTenant[tenant]
-		weight := float64(max(m.catalog.GetTenant(tenant).Weight, 1))
-		if own.decayTo(m.now, workDecayTime) >= weight*workPerFreeUnit*(c.limit-c.work.value) {
+		weight := float64(max(c.catalog.GetTenant(tenant).Weight, 1))
+		if own.decayTo(c.now, workDecayTime) >= weight*workPerFreeUnit*(c.limit-c.work.value) {
 			return false
 		}
 		if c.workByTenant == nil {

@@ -36,7 +36,7 @@ type modelResult struct {
 
 func newCoreModel(t *testing.T) *coreModel {
 	h := newHarness(t, 1, RouteAuto)
-	h.targetDelay = 300 * time.Millisecond / deadlineDivisor
+	h.admission.headroom.targetDelay = 300 * time.Millisecond / deadlineDivisor
 	return &coreModel{harness: h, random: rand.New(rand.NewPCG(1, 2)), share: 1}
 }
 
@@ -80,8 +80,8 @@ func TestFloodGetsTheRoomThatContractsAndLightTenantsLeave(t *testing.T) {
 		onset := c.run(time.Second, contractRPS, test.floodRPS, lightRPS)
 		steady := c.run(3*time.Second, contractRPS, test.floodRPS, lightRPS)
 		require.Zero(t, onset.shedRPS[assuredTenant]+steady.shedRPS[assuredTenant])
-		require.Less(t, onset.maxContractWait, 2*c.targetDelay)
-		require.Less(t, steady.maxContractWait, c.targetDelay)
+		require.Less(t, onset.maxContractWait, 2*c.admission.headroom.targetDelay)
+		require.Less(t, steady.maxContractWait, c.admission.headroom.targetDelay)
 		require.Greater(t, steady.servedRPS[lightTenant], 0.95*lightRPS)
 		spareSeconds := test.share - (contractRPS+lightRPS)*serviceCost.Seconds() - test.floodRPS*refusalCost.Seconds()
 		require.Greater(t, steady.servedRPS[bestEffortTenant], 0.9*spareSeconds/(serviceCost-refusalCost).Seconds())
@@ -131,7 +131,7 @@ func TestHeadIsShedOnlyIfItCannotBeInFloor(t *testing.T) {
 		h.SetOutputDelay(time.Second)
 		h.runFor(limitStepInterval)
 		for range minWorkLimit + 1 {
-			h.takeHeadroom(tenant, 0)
+			h.admission.headroom.take(tenant, 0)
 		}
 		return h.ScreenHead(h.time, newRequest(tenant), head)
 	}
@@ -140,7 +140,7 @@ func TestHeadIsShedOnlyIfItCannotBeInFloor(t *testing.T) {
 	require.True(t, isShed(assuredTenant, Head{BodyBytes: 1001}))
 
 	window := h.clock.Now(h.time).Window()
-	h.shedHints[poolKey{assuredTenant, 1}] = shedHint{
+	h.admission.shedHints[poolKey{assuredTenant, 1}] = shedHint{
 		floorFull:    true,
 		window:       window,
 		plansVersion: h.catalog.PlansVersion,
@@ -148,7 +148,7 @@ func TestHeadIsShedOnlyIfItCannotBeInFloor(t *testing.T) {
 	require.True(t, isShed(assuredTenant, Head{}))
 	require.False(t, isShed(assuredTenant, Head{Age: 500 * time.Millisecond}), "it arrived in the previous window")
 
-	h.recordUnheldKeys([]protocol.RequestKey{newRequest(bestEffortTenant).getKey()})
+	h.admission.unheldKeys.add([]protocol.RequestKey{newRequest(bestEffortTenant).getKey()}, h.now)
 	require.False(t, isShed(bestEffortTenant, Head{}), "its ticket fails without this retry")
 
 	h.catalogFrozen = true

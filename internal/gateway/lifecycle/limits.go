@@ -29,36 +29,38 @@ type limitHint struct {
 	refilledAt time.Duration
 }
 
-// recordLimitHint takes the decision on a metered request.
-func (m *Machine) recordLimitHint(request *Request, update *protocol.Update) {
+type limitHints map[protocol.TenantID]*limitHint
+
+// recordDecision takes the decision on a metered request.
+func (l limitHints) recordDecision(tenant protocol.TenantID, update *protocol.Update, now time.Duration) {
 	if update.State != protocol.StateRefused {
-		m.returnProbe(request)
+		l.returnProbe(tenant)
 	} else if update.Limit.Kind != protocol.LimitNone {
-		hint := m.limitHints[request.Attempt.Tenant]
+		hint := l[tenant]
 		if hint == nil {
-			hint = &limitHint{probeCount: probeBurst, refilledAt: m.now}
-			m.limitHints[request.Attempt.Tenant] = hint
+			hint = &limitHint{probeCount: probeBurst, refilledAt: now}
+			l[tenant] = hint
 		}
 		if update.Window >= hint.window {
-			hint.ReachedLimit, hint.window, hint.expiry = update.Limit, update.Window, m.now+limitHintTimeout
+			hint.ReachedLimit, hint.window, hint.expiry = update.Limit, update.Window, now+limitHintTimeout
 		}
 	}
 }
 
-func (m *Machine) returnProbe(request *Request) {
-	if hint := m.limitHints[request.Attempt.Tenant]; hint != nil && hint.Until == 0 {
+func (l limitHints) returnProbe(tenant protocol.TenantID) {
+	if hint := l[tenant]; hint != nil && hint.Until == 0 {
 		hint.probeCount++
 	}
 }
 
 // isRateLimited reports whether the gateway refuses a request that cannot be in-floor, and then sets its Status.Limit.
-func (m *Machine) isRateLimited(request *Request) bool {
+func (l limitHints) isRateLimited(request *Request, now time.Duration) bool {
 	if !request.Attempt.IsMetered {
 		return false
 	}
-	hint, window := m.limitHints[request.Attempt.Tenant], request.Attempt.Arrival.Window()
-	if hint == nil || m.now >= hint.expiry || hint.Until != 0 && (window < hint.window || window >= hint.Until) ||
-		hint.Until == 0 && hint.takeProbe(m.now) {
+	hint, window := l[request.Attempt.Tenant], request.Attempt.Arrival.Window()
+	if hint == nil || now >= hint.expiry || hint.Until != 0 && (window < hint.window || window >= hint.Until) ||
+		hint.Until == 0 && hint.takeProbe(now) {
 		return false
 	}
 	request.Status.Limit = hint.ReachedLimit
@@ -76,6 +78,6 @@ func (h *limitHint) takeProbe(now time.Duration) bool {
 	return true
 }
 
-func (m *Machine) expireLimitHints() {
-	maps.DeleteFunc(m.limitHints, func(_ protocol.TenantID, hint *limitHint) bool { return hint.expiry <= m.now })
+func (l limitHints) expire(now time.Duration) {
+	maps.DeleteFunc(l, func(_ protocol.TenantID, hint *limitHint) bool { return hint.expiry <= now })
 }

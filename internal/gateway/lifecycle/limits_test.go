@@ -79,5 +79,5 @@ func TestLimitShedsNoRequestThatMayBeInFloorOrARetry(t *testing.T) {
 	h.runFor(time.Millisecond)
 	require.Equal(t, EndShed, h.submit(newKeylessRequest(bestEffortTenant)).EndReason)
 	require.Equal(t, phaseUndecided, h.submit(newKeylessRequest(assuredTenant)).phase)
-	require.Equal(t, lookupPending, h.submit(newRequest(bestEffortTenant)).lookup)
+	require.Equal(t, lookupPending, h.submit(newRequest(bestEffortTenant)).admission.queue.lookup)
 }

@@ -16,46 +16,35 @@ const (
 	linkCheckBurst    = 32
 )
 
-// holdCall reports whether the request's call must wait for a frame on its connected link, and asks for one.
-func (w *WorkerClient) holdCall(request *Request) bool {
-	link := request.call.link
-	if request.phase == phaseFetching || request.call.written {
-		return false
-	}
+// holdCall reports whether a first Dispatch must wait for a frame on its connected link, and asks for one.
+func (p *linkPool) holdCall(link *Link, hasDeadline bool) bool {
 	if link.pingedAt == 0 {
-		if w.uptime-link.lastReceivedAt < quietLinkTime || request.Status.Assignment.Deadline == 0 ||
-			w.now < w.nextLinkCheck {
+		if p.uptime-link.lastReceivedAt < quietLinkTime || !hasDeadline || p.now < p.nextCheck {
 			return false
 		}
-		w.nextLinkCheck = max(w.nextLinkCheck, w.now-linkCheckBurst*linkCheckInterval) + linkCheckInterval
-		w.pingSilentLink(link)
+		p.nextCheck = max(p.nextCheck, p.now-linkCheckBurst*linkCheckInterval) + linkCheckInterval
+		p.pingSilentLink(link)
 	}
 	link.hasHeldCalls = true
 	return true
 }
 
-func (w *WorkerClient) pingSilentLink(link *Link) {
-	link.pingedAt, link.pingedCall = w.uptime, link.dispatchedCall
-	w.sendPing(link)
-}
-
 // writeHeldCalls follows a frame on a link with hasHeldCalls.
-func (w *WorkerClient) writeHeldCalls(link *Link) {
+func (p *linkPool) writeHeldCalls(link *Link) {
 	link.hasHeldCalls = false
-	for _, request := range link.calls {
-		if request.call.handle == 0 {
-			w.writeCall(request)
+	for _, request := range link.getCalls() {
+		if request.call.getHandle() == 0 {
+			p.user.writeCall(request)
 		}
 	}
 }
 
 // failHeldCalls gives up the held calls of a suspected link.
-func (w *WorkerClient) failHeldCalls(link *Link) {
+func (p *linkPool) failHeldCalls(link *Link) {
 	link.hasHeldCalls = false
-	for _, request := range slices.Backward(link.calls) { // unlinkCall moves only the last element.
-		if request.call.handle == 0 {
-			w.unlinkCall(request)
-			w.handleCallFailure(request)
+	for _, request := range slices.Backward(link.getCalls()) { // failCall moves only the last element.
+		if request.call.getHandle() == 0 {
+			p.user.failCall(request)
 		}
 	}
 }

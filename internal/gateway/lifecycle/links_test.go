@@ -13,7 +13,7 @@ import (
 
 func TestOnlyASmallFleetIsDialedInAdvance(t *testing.T) {
 	h := newHarness(t, 1, RouteDirect)
-	h.Workers.links.maxCount, h.config.MaxPredialedWorkers = 10, 1
+	h.config.MaxWorkerLinks, h.config.MaxPredialedWorkers = 10, 1
 	h.runFor(predialInterval + 2*linkTickInterval)
 	require.Empty(t, h.dialed)
 
@@ -46,7 +46,7 @@ func TestOnlyBestEffortStreamsAndLargeBodiesUseTheBulkLink(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			h, request := newHarness(t, 1, RouteDirect), newRequest(test.tenant)
-			h.Workers.links.maxCount = test.maxLinks
+			h.config.MaxWorkerLinks = test.maxLinks
 			request.Attempt.Stream, request.Body = test.isStream, make([]byte, test.bodyBytes)
 			var options protocol.LinkOptions
 			h.handleWorkerFrame = func(frame protocol.Frame, message codec.Codable) {
@@ -174,7 +174,7 @@ func TestAssignmentDoesNotWaitForTheRedialOfAnUnreachableWorker(t *testing.T) {
 			h.Workers.HandleWorkerDisconnect(h.time, h.dialed[0])
 		},
 		"predial times out": func(h *harness) {
-			h.Workers.links.maxCount, h.config.MaxPredialedWorkers = 10, 10
+			h.config.MaxWorkerLinks, h.config.MaxPredialedWorkers = 10, 10
 			h.runFor(predialInterval + linkCloseTimeout + 4*linkTickInterval)
 		},
 	} {

@@ -1,186 +1,41 @@
-// Package lifecycle is the gateway's deterministic state machine: sessions with
-// shard leaders, route choice among guards, the catalog subscription, calls to
-// workers, and each request from its attempt to its committed outcome.
-//
-// It has no goroutines, clocks, sockets or randomness. The caller serializes all
-// calls, passes a positive, non-decreasing monotonic time to each, and calls
-// Advance after each group of inputs and at the time that Advance last returned.
 package lifecycle
 
 import (
+	"slices"
 	"time"
 
-	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
-// Routing selects the guard through which a session runs.
-type Routing uint8
-
-// The routings.
-const (
-	// RouteAuto sends to the guards of the gateway's cell, which relay to the leaders outside it.
-	RouteAuto Routing = iota
-	// RouteDirect dials every guard, and sends each shard's batches straight to its leader.
-	RouteDirect
-	// RouteRelay sends all batches to one guard, which relays them.
-	RouteRelay
-)
-
-// Config configures a Machine.
-type Config struct {
-	Incarnation protocol.Incarnation
-	// Guards are the addresses to start from; the catalog's members are added to them.
-	Guards []string
-	// DiscoveredGuards may be dialed too, until a catalog shows that they are no members.
-	DiscoveredGuards []string
-	DecisionTimeout  time.Duration
-	Routing          Routing
-	// RequestedCell, unless nil, replaces the cell that the control group would choose.
-	RequestedCell *protocol.ShardID
-	// FlushInterval is the least average time between two packets to guards.
-	FlushInterval time.Duration
-	// MaxWorkerLinks limits the connections to worker processes.
-	MaxWorkerLinks int
-	// MaxPredialedWorkers is the count of worker processes up to which all are dialed in advance.
-	MaxPredialedWorkers int
-	// Name, Endpoint and Memory are only reported to the guards.
-	Name, Endpoint string
-	Memory         protocol.InFloorMemory
-	// Host is ShardRequest.Host. MeasureContention, unless nil, reports whether the process has waited for cores
-	// since its previous call.
-	Host              uint32
-	MeasureContention func() (isContended bool)
-	// Unreported is GetUnreportedWindows of the run in the previous epoch, if any.
-	Unreported UnreportedWindows
-}
-
-// Output receives a Machine's effects, during the call that causes them. It must
-// not call the Machine, and must encode or copy a message before it returns.
-type Output interface {
-	// MaintainGuard keeps a connection to the guard until ForgetGuard, and reports
-	// each through HandleGuardConnect and HandleGuardDisconnect.
-	MaintainGuard(*Guard)
-	ForgetGuard(*Guard)
-	// ReconnectGuard closes the guard's current connection.
-	ReconnectGuard(*Guard)
-	SendToGuard(*Guard, protocol.Frame, codec.Codable)
-
-	// DialWorker dials once, and reports through HandleWorkerConnect and HandleWorkerDisconnect.
-	DialWorker(*Link)
-	// CloseWorker ends the link's dial or connection.
-	CloseWorker(*Link)
-	SendToWorker(*Link, protocol.Frame, codec.Codable)
-
-	// Admit says that the request holds a ticket.
-	Admit(*Request)
-	// ReleaseBody says that a worker has started the request, whose Body is then set to nil.
-	ReleaseBody(*Request)
-	// GetOutputRoom returns how many more bytes the request's client may be given now.
-	GetOutputRoom(*Request) int
-	// GetMaxChunkBytes returns the largest part that the client may be given at once, or 0 for a whole block.
-	GetMaxChunkBytes(*Request) int
-	// ConfirmClient reports whether all the client's input from before the first call has been read, without a disconnect.
-	ConfirmClient(*Request) bool
-	// Deliver passes the next part of a stream, or of a completed response that is longer than
-	// protocol.OutputBlockBytes. Request.StreamedBytes does not yet count it.
-	Deliver(*Request, []byte)
-	// ReadResultStore answers through HandleStoreRead.
-	ReadResultStore(StoreRead)
-	// Finish is the last call for a request, made exactly once.
-	Finish(*Request)
-}
-
-// Statistics are a Machine's counters and gauges.
-type Statistics struct {
-	Sessions, RouteTimeouts, Batches, Subscriptions, WorkerDials uint64
-	OpenRequests, WorkerLinks                                    int
-	// BestEffortLimit is the lowest credit among the shards that have best-effort attempts waiting for it, or maxQuota.
-	BestEffortLimit int
-	// Delay is ShardRequest.Delay.
-	Delay time.Duration
-}
-
-// Machine is one gateway incarnation's state. It runs the sessions with the shard leaders, and takes each request
-// from its attempt to its outcome. Guards and Workers take the input from the connections to those nodes.
+// Machine is one gateway incarnation's state. Guards and Workers take the input from the connections to those nodes.
 type Machine struct {
-	environment
+	*environment
 	Guards  GuardClient
 	Workers WorkerClient
 
-	nextFlush, nextExpiry, nextLinkTick time.Duration
-	hasPendingItems                     bool
-	// stopping is set by Stop, and refusesRequests also by RefuseRequests.
-	stopping, refusesRequests bool
+	requests  requestTable
+	sessions  sessionSet
+	admission admission
+	tickets   ticketTracker
+	counts    countReporter
+	registrar registrar
+	delay     delayMeter
 
-	lastHandle uint64
-	requests   handleTable
-	// undecided lists unanswered attempts in Handle order; each tick drops the answered ones.
-	undecided []*Request
-	// waiting lists the requests that have a timer; each tick drops the others.
-	waiting    []*Request
-	queryQuota quota
-	// targetDelay is the queueing delay in admission above which best-effort attempts are shed.
-	targetDelay time.Duration
-	shedHints   map[poolKey]shedHint
-	gates       contractGates
-	// unheldKeys has the expiry of each key from ShardReply.UnheldKeys.
-	limitHints map[protocol.TenantID]*limitHint
-	unheldKeys map[protocol.RequestKey]time.Duration
-	duplicates map[ticketKey]*duplicateHolds
-	delay      delayMeter
-	loss       lossMeter
-	headroom   headroomController
-
-	// uncounted holds the times of RecordUncounted that no session has yet, or is nil.
-	uncounted *timeSpan
-	// firstCountedWindow starts the Counts of every shard, also of one that is added later. It is 0 until then.
-	firstCountedWindow protocol.Window
-	registrar          registrar
-
-	batch protocol.ShardRequest
+	nextExpiry time.Duration
 }
 
 // New returns a Machine, which at once asks output to connect to some of config.Guards.
 func New(config Config, output Output) *Machine {
-	m := &Machine{
-		environment: environment{config: config, output: output, catalog: &catalog.Catalog{}},
-		requests:    newHandleTable(),
-		queryQuota:  newQuota(),
-		duplicates:  map[ticketKey]*duplicateHolds{},
-		limitHints:  map[protocol.TenantID]*limitHint{},
-		unheldKeys:  map[protocol.RequestKey]time.Duration{},
-		targetDelay: maxTargetDelay,
-		gates:       newContractGates(),
-		shedHints:   map[poolKey]shedHint{},
-	}
-	m.uncountedAfterCatalog = config.Unreported.AllShards
-	m.registrar.expected = protocol.GatewayRegistration{
-		Incarnation: config.Incarnation, Name: config.Name, Endpoint: config.Endpoint,
-	}
-	if config.RequestedCell != nil {
-		m.registrar.expected.RequestedCell, m.registrar.expected.HasRequestedCell = *config.RequestedCell, true
-	}
-	m.Guards = GuardClient{
-		environment: &m.environment,
-		machine:     m,
-		routes:      routeTable{incarnation: config.Incarnation, routing: config.Routing},
-	}
-	m.Workers = WorkerClient{
-		environment: &m.environment,
-		machine:     m,
-		calls:       newHandleTable(),
-		hasFailed:   map[modelKey]bool{},
-		links:       newLinkPool(output, config.MaxWorkerLinks),
-	}
-	for _, address := range config.Guards {
-		m.Guards.set.known = append(m.Guards.set.known, &Guard{Address: address, configured: true})
-	}
-	for _, address := range config.DiscoveredGuards {
-		m.Guards.set.known = append(m.Guards.set.known, &Guard{Address: address})
-	}
-	m.Guards.selectGuards()
+	env := &environment{config: config, output: output, catalog: &catalog.Catalog{}}
+	m := &Machine{environment: env, requests: newRequestTable()}
+	m.admission = newAdmission(env, &m.tickets)
+	m.counts = newCountReporter(env, &m.Guards, &m.requests)
+	m.registrar = newRegistrar(env, &m.Guards, &m.counts)
+	m.Workers.initialize(env, &m.requests, &m.tickets, &m.admission)
+	m.sessions = newSessionSet(env, &m.Guards, &m.requests, m)
+	m.tickets.initialize(env, &m.requests, &m.admission, &m.counts, &m.Guards, &m.Workers)
+	m.Guards.initialize(env, m)
 	return m
 }
 
@@ -190,28 +45,156 @@ func (m *Machine) GetCatalog() *catalog.Catalog { return m.catalog }
 // GetClusterTime returns the estimate of cluster time, or 0. It is safe for concurrent use.
 func (m *Machine) GetClusterTime(now time.Duration) protocol.Time { return m.clock.Now(now) }
 
+// GetTime returns the time of the latest input, which costs less than a reading of the clock.
+func (m *Machine) GetTime() time.Duration { return m.now }
+
 // FindRequest returns the unfinished request with that Attempt.Handle, or nil.
-func (m *Machine) FindRequest(handle uint64) *Request { return m.requests.getRequest(handle) }
+func (m *Machine) FindRequest(handle uint64) *Request { return m.requests.find(handle) }
 
 // GetStatistics returns the counters and gauges.
 func (m *Machine) GetStatistics() Statistics {
-	m.statistics.OpenRequests = m.requests.count
-	m.statistics.WorkerLinks = len(m.Workers.links.all)
-	m.statistics.WorkerDials = m.Workers.links.dialCount
-	m.statistics.BestEffortLimit = maxQuota
-	m.statistics.Delay = m.delay.peak
-	for _, s := range m.sessions {
-		if s.isWaitingForCredit() {
-			m.statistics.BestEffortLimit = min(m.statistics.BestEffortLimit, s.credit.granted)
-		}
+	statistics := m.statistics
+	statistics.OpenRequests, statistics.WorkerLinks = m.requests.getCount(), m.Workers.countLinks()
+	statistics.Delay, statistics.BestEffortLimit = m.delay.getPeak(), maxQuota
+	for _, s := range m.shards {
+		statistics.BestEffortLimit = min(statistics.BestEffortLimit, s.attempts.getBestEffortLimit())
 	}
-	return m.statistics
+	return statistics
 }
 
+// Submit starts a request. It belongs to the window in which it reached its socket, so that the
+// backlog of a paused gateway uses neither the present floor nor the present token bucket.
+func (m *Machine) Submit(now time.Duration, request *Request) {
+	m.setTime(now)
+	request.ReceivedAt, request.Attempt.Arrival = now, m.getClusterTime()
+	s := m.findShard(request.Attempt.Tenant)
+	if s == nil || request.Attempt.Arrival == 0 || m.refusesRequests {
+		if request.Kind == KindExecute {
+			m.counts.recordUncounted(now)
+		}
+		request.EndReason, request.phase = EndUnavailable, phaseFinished
+		m.output.Finish(request)
+		return
+	}
+	m.counts.recordArrival(s, request)
+	m.delay.addRequest(request.InputAge)
+	m.tickets.addRequest(request, m.findFirstOwner(request, s))
+}
+
+// Abandon reports that the client has left. A request without an Idempotency-Key
+// is cancelled, and so is a stream that has delivered generated content.
+func (m *Machine) Abandon(now time.Duration, request *Request) {
+	m.setTime(now)
+	m.tickets.detachClient(request, false)
+}
+
+// Evict reports that the gateway has told the client to retry. A request with an Idempotency-Key
+// keeps running for that retry, and one without fails with gateway_lost, unbilled.
+func (m *Machine) Evict(now time.Duration, request *Request) {
+	m.setTime(now)
+	m.tickets.detachClient(request, true)
+}
+
+// HandleReply takes a shard leader's batch, from any guard.
+func (m *Machine) HandleReply(now time.Duration, reply *protocol.ShardReply) {
+	m.setTime(now)
+	m.Guards.recordFrame()
+	if int(reply.Shard) >= len(m.shards) || reply.Gateway != m.config.Incarnation {
+		return
+	}
+	s := m.shards[reply.Shard]
+	if reply.Epoch == protocol.EchoEpoch {
+		m.Guards.handleEchoReply(s, reply)
+		return
+	}
+	if !s.session.acceptReply(reply) {
+		return
+	}
+	m.admission.recordReply(s, reply)
+	s.counter.acknowledge(reply.CountedThrough)
+	s.session.continueRestatement()
+	for index := range reply.Updates {
+		m.tickets.handleUpdate(s, &reply.Updates[index])
+	}
+	m.admission.openGates(s)
+	s.session.finishReply(reply)
+	for index := range reply.Usage {
+		m.tickets.handleUsage(s, &reply.Usage[index])
+	}
+}
+
+// HandleRedirectReply takes a replica's redirects. One that the leader or another replica has preceded is ignored.
+func (m *Machine) HandleRedirectReply(now time.Duration, reply *protocol.RedirectReply) {
+	m.setTime(now)
+	m.tickets.handleRedirectReply(reply)
+}
+
+// HandleListen reports that the gateway has bound endpoint, which differs from Config.Endpoint if that has port 0.
+func (m *Machine) HandleListen(now time.Duration, endpoint string) {
+	m.setTime(now)
+	m.registrar.setEndpoint(endpoint)
+	m.nextTick = now
+}
+
+// IsRegistered reports whether the catalog has the gateway's current registration; after Stop, its final one.
+func (m *Machine) IsRegistered() bool { return m.registrar.isRegistered() }
+
+// Stop is FailRequests, and sends the final Counts. No later refusal is in any report.
+func (m *Machine) Stop(now time.Duration) {
+	m.FailRequests(now)
+	m.isStopping, m.nextTick = true, now
+}
+
+// FailRequests ends every open request, and every later one, with EndUnavailable.
+func (m *Machine) FailRequests(now time.Duration) { m.interruptRequests(now, m.tickets.releaseAndFail) }
+
+// RefuseRequests is FailRequests, but a request that has a ticket and no Idempotency-Key
+// first waits for its outcome, and is answered as usual if its job has already ended.
+func (m *Machine) RefuseRequests(now time.Duration) {
+	m.interruptRequests(now, m.tickets.failUnlessBilled)
+}
+
+func (m *Machine) interruptRequests(now time.Duration, interruptRequest func(*Request)) {
+	m.setTime(now)
+	m.refusesRequests = true
+	for _, s := range m.shards {
+		for request := range s.requests.all {
+			interruptRequest(request)
+		}
+	}
+	m.Workers.flushAcks()
+}
+
+// IsStopped reports whether every shard has acknowledged the settlements and the final Counts.
+func (m *Machine) IsStopped() bool {
+	return !slices.ContainsFunc(m.shards, func(s *shardState) bool {
+		return s.settlements.hasUncommitted() || !s.counter.isFinished()
+	})
+}
+
+// adoptCatalog implements guardOwner.
 func (m *Machine) adoptCatalog(next *catalog.Catalog) {
 	if next.PlansVersion != m.catalog.PlansVersion {
-		m.targetDelay = getTargetDelay(next.Plans.GetLatest())
+		m.admission.adoptPlan(next.Plans.GetLatest())
 	}
 	m.catalog = next
-	m.nextTick = min(m.nextTick, m.now) // requests may be waiting for this catalog
+	m.scheduleTick(m.now) // requests may be waiting for this catalog
+	for len(m.shards) < len(next.Shards) {
+		s := &shardState{id: protocol.ShardID(len(m.shards))}
+		s.session = m.sessions.newSession(s)
+		s.attempts = newAttemptQueue(m.environment, s, &m.Guards, &m.tickets)
+		s.counter = m.counts.newCounter(s.id)
+		s.settlements = newSettlementQueue(m.environment, &m.Workers)
+		m.shards = append(m.shards, s)
+	}
+	m.counts.expireUncounted()
+}
+
+// handleIsolation implements guardOwner. A new epoch may follow, which closes the links while the workers keep their
+// results.
+func (m *Machine) handleIsolation() { m.Workers.flushAcks() }
+
+// getLoad implements loadSource.
+func (m *Machine) getLoad() (time.Duration, protocol.Pressure) {
+	return m.delay.getPeak(), m.admission.getSharedPressure()
 }

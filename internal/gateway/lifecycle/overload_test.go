@@ -37,7 +37,7 @@ type bottleneck struct {
 
 func newBottleneck(t *testing.T) *bottleneck {
 	h := newHarness(t, 1, RouteAuto)
-	h.targetDelay = getTargetDelay(&catalog.Plan{Contracts: []catalog.Contract{{Deadline: 300 * time.Millisecond}}})
+	h.admission.adoptPlan(&catalog.Plan{Contracts: []catalog.Contract{{Deadline: 300 * time.Millisecond}}})
 	h.echoDelays[h.guards[0]] = time.Millisecond // Only runLoad acknowledges batches.
 	h.batches = nil
 	return &bottleneck{harness: h, maxCredit: 4096}
@@ -111,7 +111,7 @@ func TestBottleneckShedsBestEffortUntilItEnds(t *testing.T) {
 	b.maxCredit = 2 * testCredit
 	b.runLoad(2*time.Second, latency, 12, 5)
 	delay, shedCount := b.runLoad(40*time.Second, latency, 12, 5)
-	require.Less(t, delay, latency+2*b.targetDelay)
+	require.Less(t, delay, latency+2*b.admission.headroom.targetDelay)
 	require.InDelta(t, 8*40_000, shedCount, 1200, "only the excess is shed")
 
 	b.runLoad(time.Second, latency, 12, 50)
@@ -132,7 +132,7 @@ func TestBurstOnAnIdleGatewayIsNotShed(t *testing.T) {
 	_, shedCount := b.runLoad(30*time.Millisecond, 5*time.Millisecond, 100, 200)
 	_, laterCount := b.runLoad(100*time.Millisecond, 5*time.Millisecond, 0, 200)
 	require.Zero(t, shedCount+laterCount)
-	require.Zero(t, b.sessions[0].attemptQuota.count)
+	require.Zero(t, b.shards[0].attempts.attemptQuota.count)
 }
 
 func TestJitterShedsNothing(t *testing.T) {
@@ -226,11 +226,11 @@ func TestStallOfTheGatewayDoesNotExpireAnAttempt(t *testing.T) {
 func TestAdmissionAboveTheFloorMovesTheContractToTheQuota(t *testing.T) {
 	h := newHarness(t, 1, RouteAuto)
 	first := h.submit(newRequest(assuredTenant))
-	require.Nil(t, first.quota)
+	require.Nil(t, first.admission.queue.quota)
 	h.update(first, protocol.Update{State: protocol.StateQueued, FloorFull: true, Window: first.Attempt.Arrival.Window()})
-	require.NotNil(t, h.submit(newRequest(assuredTenant)).quota)
+	require.NotNil(t, h.submit(newRequest(assuredTenant)).admission.queue.quota)
 	h.runFor(time.Second)
-	require.Nil(t, h.submit(newRequest(assuredTenant)).quota, "the next window")
+	require.Nil(t, h.submit(newRequest(assuredTenant)).admission.queue.quota, "the next window")
 }
 
 // Without any credit, each round trip still carries minLookupLimit lookups.
@@ -239,10 +239,10 @@ func TestKeyedFloodIsShedWithoutWaitingForCredit(t *testing.T) {
 		0: 10 * time.Millisecond, 0.5: 10 * time.Millisecond, 1: 1000 / minLookupLimit * time.Millisecond,
 	} {
 		h := newHarness(t, 1, RouteDirect)
-		h.loss.reduction = reduction
+		h.admission.loss.reduction = reduction
 		h.sendReply(0)
 		h.runFor(time.Millisecond)
-		h.shedUntil(poolKey{bestEffortTenant, newRequest(bestEffortTenant).Attempt.Model}, h.time+time.Second)
+		h.admission.shedUntil(poolKey{bestEffortTenant, newRequest(bestEffortTenant).Attempt.Model}, h.time+time.Second)
 		h.batches = nil
 		for range 1000 {
 			h.Submit(h.time, newRequest(bestEffortTenant))

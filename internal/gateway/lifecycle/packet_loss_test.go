@@ -12,7 +12,7 @@ func (b *bottleneck) runLossyLoad(duration time.Duration, retransmittedCount int
 	const latency = 10 * time.Millisecond
 	for range duration / LossInterval {
 		delay, count := b.runLoad(LossInterval, latency, 12, 50)
-		require.Less(b.t, delay, latency+2*b.targetDelay)
+		require.Less(b.t, delay, latency+2*b.admission.headroom.targetDelay)
 		b.RecordSegments(b.time, 500, retransmittedCount/2)
 		b.RecordSegments(b.time, 500, retransmittedCount/2)
 		shedCount += count
@@ -26,7 +26,7 @@ func TestPacketLossShedsBestEffortUntilItEnds(t *testing.T) {
 	require.Greater(t, b.runLossyLoad(2*time.Second, 30), 18_000)
 	b.runLossyLoad(lossRecoveryTime/2, 0)
 	require.Zero(t, b.runLossyLoad(lossRecoveryTime/2+time.Second, 0))
-	require.Zero(t, b.loss.reduction)
+	require.Zero(t, b.admission.loss.reduction)
 }
 
 func TestOneIntervalOfPacketLossShedsNothing(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 
 func TestOtherTenantsLookupsLeaveEachTenantAMinimum(t *testing.T) {
 	h := newHarness(t, 1, RouteDirect)
-	for tenant := protocol.TenantID(100); h.queryQuota.count < maxQuota; {
-		if !h.queryQuota.addRequest(newRequest(tenant), maxQuota) {
+	for tenant := protocol.TenantID(100); h.admission.queryQuota.count < maxQuota; {
+		if !h.admission.queryQuota.addRequest(newRequest(tenant), maxQuota) {
 			tenant++
 		}
 	}

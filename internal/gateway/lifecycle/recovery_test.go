@@ -50,7 +50,7 @@ func TestElectionIsRestatedOnceIfTheRelayAnnouncesItSecond(t *testing.T) {
 	h.sendPong(h.guards[1], 0)
 	h.inbox[0], h.inbox[len(h.inbox)-1] = h.inbox[len(h.inbox)-1], h.inbox[0]
 	h.runFor(time.Second)
-	assert.Equal(t, sessionCount+uint64(len(h.sessions)), h.GetStatistics().Sessions)
+	assert.Equal(t, sessionCount+uint64(len(h.shards)), h.GetStatistics().Sessions)
 }
 
 func TestNewLeaderThatKnowsFewGatewaysKeepsTheFlushInterval(t *testing.T) {
@@ -58,9 +58,9 @@ func TestNewLeaderThatKnowsFewGatewaysKeepsTheFlushInterval(t *testing.T) {
 	h.currentLeader.Term, h.flushInterval = h.currentLeader.Term+1, time.Millisecond
 	h.sendPong(h.guards[1], 0)
 	h.runFor(protocol.SessionTimeout / 2)
-	assert.Equal(t, highFanIn, h.sessions[0].flushInterval)
+	assert.Equal(t, highFanIn, h.shards[0].session.getFlushInterval())
 	h.runFor(protocol.SessionTimeout)
-	assert.Equal(t, time.Millisecond, h.sessions[0].flushInterval)
+	assert.Equal(t, time.Millisecond, h.shards[0].session.getFlushInterval())
 }
 
 func TestSilentLeaderWithManyGatewaysIsFirstTestedThroughTwoRelays(t *testing.T) {
@@ -196,8 +196,8 @@ func TestGatewayMovesToItsBestRelaySoonAfterThatStarts(t *testing.T) {
 	for _, guard := range h.guards {
 		require.LessOrEqual(
 			t,
-			h.Guards.routes.getRank(h.sessions[0], guard),
-			h.Guards.routes.getRank(h.sessions[0], h.getLastBatch().guard),
+			h.Guards.routes.getRank(h.shards[0], guard),
+			h.Guards.routes.getRank(h.shards[0], h.getLastBatch().guard),
 		)
 	}
 }

@@ -1,8 +1,8 @@
 package lifecycle
 
 import (
-	"math"
 	"slices"
+	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
@@ -11,6 +11,25 @@ import (
 
 // A request of a tenant that has moved passes its owners in order (trusted/ledger/ownership.go). The shards
 // enforce that order, so the gateway's catalog only saves round trips, and may be stale.
+
+// redirector moves undecided requests from one owner of their tenant to the next.
+type redirector struct {
+	*environment
+	requests *requestTable
+	guards   *GuardClient
+	tickets  requestFinisher
+}
+
+// redirectState is a request's progress through the owners.
+type redirectState struct {
+	query *redirectedQuery
+	// nextReplicaQueryAt is the earliest time of the next protocol.RedirectQuery.
+	nextReplicaQueryAt time.Duration
+}
+
+func newRedirector(env *environment, requests *requestTable, guards *GuardClient, tickets requestFinisher) redirector {
+	return redirector{env, requests, guards, tickets}
+}
 
 // redirectedQuery is what a lookup or a usage query has collected from earlier owners.
 type redirectedQuery struct {
@@ -22,11 +41,11 @@ type redirectedQuery struct {
 	usageIndex  int
 }
 
-// findFirstSession returns the session of the first owner that the request must pass.
-func (m *Machine) findFirstSession(request *Request) *session {
-	owners := m.catalog.Ownerships.GetOwners(request.Attempt.Tenant)
+// findFirstOwner returns the first shard that the request must pass. current is its tenant's shard.
+func (e *environment) findFirstOwner(request *Request, current *shardState) *shardState {
+	owners := e.catalog.Ownerships.GetOwners(request.Attempt.Tenant)
 	if owners == nil {
-		return request.countingSession
+		return current
 	}
 	window, embedded := catalog.NoWindow, requestid.GetAttemptWindow(&request.Attempt)
 	if request.Kind == KindExecute {
@@ -34,74 +53,65 @@ func (m *Machine) findFirstSession(request *Request) *session {
 	}
 	for index := range owners {
 		if owner := &owners[index]; owner.IsRequiredFor(window, embedded) {
-			return m.sessions[owner.Shard]
+			return e.shards[owner.Shard]
 		}
 	}
-	return request.countingSession
+	return current
 }
 
 // followRedirect sends an undecided request to the shard that update names.
-func (m *Machine) followRedirect(request *Request, update *protocol.Update) {
-	if update.State == protocol.StateClosed && !request.hasLaterFreedTicket(update) {
-		request.redirected = &redirectedQuery{freed: *update, freedShard: request.Shard}
+func (d *redirector) followRedirect(request *Request, update *protocol.Update) {
+	if update.State == protocol.StateClosed && !hasLaterFreedTicket(request, update) {
+		request.redirect.query = &redirectedQuery{freed: *update, freedShard: request.Shard}
 	}
 	request.Attempt.Redirect = update.Redirect
-	m.transferRequest(request, update.NextShard)
+	d.transferRequest(request, update.NextShard)
 }
 
-// transferRequest makes an undecided request one of another shard's session, and sends it there.
-func (m *Machine) transferRequest(request *Request, shard protocol.ShardID) {
-	if int(shard) >= len(m.sessions) { // The shard is newer than the catalog.
-		m.finishRequest(request, EndUnavailable)
+// transferRequest makes an undecided request one of another shard, and sends it there.
+func (d *redirector) transferRequest(request *Request, shard protocol.ShardID) {
+	if int(shard) >= len(d.shards) { // The shard is newer than the catalog.
+		d.tickets.finishRequest(request, EndUnavailable)
 		return
 	}
-	source, target := request.session, m.sessions[shard]
-	source.removeRequest(request)
-	m.wakeSession(target)
-	target.appendRequest(request)
-	request.Shard = shard
+	source, target := request.owner, d.shards[shard]
+	source.requests.remove(request)
+	target.addRequest(request)
 	if request.Kind != KindExecute {
 		request.Status = protocol.Update{} // An earlier poll's ticket is not of this shard.
 	}
-	switch request.quota {
-	case &source.attemptQuota:
-		request.releaseQuota()
-		target.attemptQuota.addRequest(request, math.MaxInt)
-	case &source.lookupQuota:
-		request.releaseQuota()
-		target.lookupQuota.addRequest(request, math.MaxInt)
-	}
-	m.restateRequest(request)
+	source.attempts.transferQuota(request, &target.attempts)
+	restateRequest(request)
 }
 
 // hasLaterFreedTicket reports whether an earlier answer to a lookup has a later ticket than update. After a move
 // back, the order of the owners is not that of their tickets.
-func (r *Request) hasLaterFreedTicket(update *protocol.Update) bool {
+func hasLaterFreedTicket(request *Request, update *protocol.Update) bool {
 	isFreed := update.State == protocol.StateClosed && update.Outcome.FreesRequestID()
-	return r.redirected != nil &&
-		(update.State == protocol.StateNotFound || isFreed && update.Window < r.redirected.freed.Window)
+	return request.redirect.query != nil &&
+		(update.State == protocol.StateNotFound || isFreed && update.Window < request.redirect.query.freed.Window)
 }
 
 // selectQueryAnswer takes the last owner's answer to a lookup, and returns that with the latest ticket.
-func (r *Request) selectQueryAnswer(update *protocol.Update) *protocol.Update {
-	if !r.hasLaterFreedTicket(update) {
+func selectQueryAnswer(request *Request, update *protocol.Update) *protocol.Update {
+	if !hasLaterFreedTicket(request, update) {
 		return update
 	}
-	r.Shard = r.redirected.freedShard
-	return &r.redirected.freed
+	request.Shard = request.redirect.query.freedShard
+	return &request.redirect.query.freed
 }
 
 // handleUsage adds one shard's bills to a usage query, and asks the next shard that has owned the tenant.
-func (m *Machine) handleUsage(s *session, reply *protocol.UsageReply) {
-	request := m.FindRequest(reply.Handle)
-	if request == nil || request.Kind != KindUsage || request.session != s {
+func (d *redirector) handleUsage(s *shardState, reply *protocol.UsageReply) {
+	request := d.requests.find(reply.Handle)
+	if request == nil || request.Kind != KindUsage || request.owner != s {
 		return
 	}
 	request.Usage = mergeUsageRows(request.Usage, reply.Rows)
-	if request.redirected == nil {
-		request.redirected = &redirectedQuery{usageShards: []protocol.ShardID{s.shard}}
+	if request.redirect.query == nil {
+		request.redirect.query = &redirectedQuery{usageShards: []protocol.ShardID{s.id}}
 	}
-	query := request.redirected
+	query := request.redirect.query
 	for _, shard := range reply.Shards {
 		if !slices.Contains(query.usageShards, shard) {
 			query.usageShards = append(query.usageShards, shard)
@@ -109,11 +119,11 @@ func (m *Machine) handleUsage(s *session, reply *protocol.UsageReply) {
 	}
 	query.usageIndex++
 	if query.usageIndex == len(query.usageShards) {
-		m.finishRequest(request, EndAnswered)
+		d.tickets.finishRequest(request, EndAnswered)
 		return
 	}
-	m.setDecisionDeadline(request, 0)
-	m.transferRequest(request, query.usageShards[query.usageIndex])
+	request.timeout.startDecision(d.environment, 0)
+	d.transferRequest(request, query.usageShards[query.usageIndex])
 }
 
 // mergeUsageRows adds rows to sums, which is in order of model and class.

@@ -1,7 +1,6 @@
 package lifecycle
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -12,6 +11,10 @@ const registrationInterval = 100 * time.Millisecond
 
 // registrar keeps the gateway's registration in the catalog, so that reports expect its Counts.
 type registrar struct {
+	*environment
+	guards *GuardClient
+	counts *countReporter
+
 	expected protocol.GatewayRegistration
 	// sent is the registration of the last attempt, and guardIndex the index of its guard.
 	sent       protocol.GatewayRegistration
@@ -19,48 +22,48 @@ type registrar struct {
 	guardIndex int
 }
 
-// HandleListen reports that the gateway has bound endpoint, which differs from Config.Endpoint if that has port 0.
-func (m *Machine) HandleListen(now time.Duration, endpoint string) {
-	m.setTime(now)
-	m.registrar.expected.Endpoint, m.registrar.expected.IsListening, m.nextTick = endpoint, true, now
+func newRegistrar(env *environment, guards *GuardClient, counts *countReporter) registrar {
+	config := &env.config
+	expected := protocol.GatewayRegistration{Incarnation: config.Incarnation, Name: config.Name, Endpoint: config.Endpoint}
+	if config.RequestedCell != nil {
+		expected.RequestedCell, expected.HasRequestedCell = *config.RequestedCell, true
+	}
+	return registrar{environment: env, guards: guards, counts: counts, expected: expected}
 }
 
-// IsRegistered reports whether the catalog has the gateway's current registration; after Stop, its final one.
-func (m *Machine) IsRegistered() bool {
-	actual := m.catalog.Gateways.Find(m.config.Incarnation)
+func (r *registrar) setEndpoint(endpoint string) {
+	r.expected.Endpoint, r.expected.IsListening = endpoint, true
+}
+
+func (r *registrar) isRegistered() bool {
+	actual := r.catalog.Gateways.Find(r.config.Incarnation)
 	if actual == nil {
 		return false
 	}
-	expected := m.registrar.expected
+	expected := r.expected
 	expected.Cell = actual.Cell
-	return *actual == expected && actual.IsFinal == m.stopping
+	return *actual == expected && actual.IsFinal == r.isStopping
 }
 
-// tickRegistration must precede closeWindows, so that the final Counts reach the registration's last window.
-func (m *Machine) tickRegistration() {
-	r, current := &m.registrar, m.clock.Now(m.now).Window()
-	if current == 0 || len(m.sessions) == 0 {
+// tick must precede closeWindows, so that the final Counts reach the registration's last window.
+func (r *registrar) tick() {
+	current := r.getClusterTime().Window()
+	if current == 0 || len(r.shards) == 0 {
 		return
 	}
-	if m.firstCountedWindow == 0 {
-		m.distributeUncounted()
-		m.firstCountedWindow = current
-		r.expected.Windows.First = min(current, cmp.Or(m.uncountedAfterCatalog.First, current))
+	if r.counts.getFirstWindow() == 0 {
+		r.expected.Windows.First = r.counts.startCounting(current)
 	}
-	if m.stopping && !r.expected.IsFinal {
-		r.expected.Windows.Last, r.expected.IsFinal = max(current, m.firstCountedWindow), true
+	if r.isStopping && !r.expected.IsFinal {
+		r.expected.Windows.Last, r.expected.IsFinal = max(current, r.counts.getFirstWindow()), true
 	}
-	if m.IsRegistered() || r.sent == r.expected && m.now < r.sentAt+registrationInterval {
+	if r.isRegistered() || r.sent == r.expected && r.now < r.sentAt+registrationInterval {
 		return
 	}
 	// Each attempt takes the next guard, since one may be unable to reach the control leader.
-	guards := m.Guards.routes.guards
-	for range guards {
-		r.guardIndex = (r.guardIndex + 1) % len(guards)
-		if guard := guards[r.guardIndex]; guard.connected && guard.isResponsive(m.uptime) {
-			r.sent, r.sentAt = r.expected, m.now
-			m.output.SendToGuard(guard, protocol.FrameGatewayRegistration, &r.sent)
-			return
-		}
+	var guard *Guard
+	if guard, r.guardIndex = r.guards.findResponsiveGuard(r.guardIndex); guard != nil {
+		r.sent, r.sentAt = r.expected, r.now
+		r.output.SendToGuard(guard, protocol.FrameGatewayRegistration, &r.sent)
 	}
 }

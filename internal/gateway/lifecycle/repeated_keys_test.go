@@ -18,9 +18,13 @@ func TestWholeFloorOfRetriesIsAdmittedWithoutCredit(t *testing.T) {
 				l := newFloorLeader(t, floor, 1, roundTrip*time.Millisecond)
 				for range floor {
 					retry := newRequest(assuredTenant)
-					l.gates.heldKeys[retry.getKey()] = l.clock.Now(l.time).Window()
+					l.admission.gates.heldKeys[retry.getKey()] = l.clock.Now(l.time).Window()
 					l.Submit(l.time, retry)
-					require.True(t, retry.isRepeated)
+					require.Same(
+						t,
+						l.admission.gates.repeated[gateKey{retry.getPoolKey(), retry.Attempt.Arrival.Window()}],
+						retry.admission.gate.floorGate,
+					)
 				}
 				l.offer(0, 0, time.Second)
 				l.requireFullFloors(1)
@@ -38,8 +42,13 @@ func TestHeldRequestThatExpiresAboveTheFloorIsShedOnlyWithoutAKey(t *testing.T) 
 		h.Submit(h.time, newUnkeyedRequest(assuredTenant))
 		request.Attempt.GeneratedID = isKeyless
 		h.Submit(h.time, request)
-		require.True(t, request.isHeld)
-		h.recordShedHint(first, &protocol.Update{FloorFull: true, Window: request.Attempt.Arrival.Window()})
-		require.Equal(t, expected, h.getExpiryReason(request))
+		require.True(t, request.isHeldByGate())
+		h.admission.shedHints.recordDecision(
+			first.getPoolKey(),
+			&protocol.Update{FloorFull: true, Window: request.Attempt.Arrival.Window()},
+			h.now,
+			h.catalog.PlansVersion,
+		)
+		require.Equal(t, expected, h.admission.getExpiryReason(request))
 	}
 }

@@ -85,101 +85,65 @@ type Request struct {
 	Status protocol.Update
 	// Contract is that of the request's tenant and model in its window, or nil.
 	Contract *catalog.Contract
-	// contractDeadline is that contract's deadline, or 0.
-	contractDeadline time.Duration
-	// HasOutput says that the worker returned all output: Response, or what was passed to Output.Deliver.
-	HasOutput bool
-	// IsOutputUnavailable, without HasOutput, says that the worker could not be reached and may still have the output.
-	IsOutputUnavailable bool
-	Response            []byte
-	// StreamedBytes counts the bytes that were passed to Output.Deliver. OutputBytes is the length
-	// of such an output, or of a running stream so far.
-	StreamedBytes, OutputBytes uint64
-	// HasDeliveredContent says that the streamed bytes include generated content.
-	HasDeliveredContent bool
-	// firstContentTime is the cluster time at which that became so for a stream.
-	firstContentTime protocol.Time
-	// hasRetractedContent says that RetractContent was called.
-	hasRetractedContent bool
-	// isSuperseded says that the leader no longer finds the held ticket under its request ID.
-	isSuperseded bool
-	// duplicates is set while the request holds a ticket that another one created.
-	duplicates *duplicateHolds
-	// isReportedLate says that a protocol.Counts has listed the stream as late.
-	isReportedLate bool
-	// RetryAfter is the model server's hint with its refusal, or 0.
-	RetryAfter time.Duration
-	Usage      []protocol.UsageRow
+	Delivery Delivery
+	Usage    []protocol.UsageRow
 	// The monotonic times of Submit, the decision and the last assignment; 0 if not reached.
 	ReceivedAt, DecidedAt, AssignedAt time.Duration
 
-	// countingSession is that of the tenant's shard, and counts the request if the gateway answers it alone.
-	// session differs from it while the request passes another owner of a moved tenant.
-	countingSession *session
-	redirected      *redirectedQuery
-	session         *session
-	previous, next  *Request
-	phase           phase
-	quota           *quota     // nil unless the request counts in one
-	gate            *floorGate // nil unless the request may be in-floor and is undecided
-	isHeld          bool       // by gate
-	isRepeated      bool       // see contractGates
-	lookup          lookupState
-	// hasHeadroom says that ScreenHead has counted the request as best-effort work.
-	hasHeadroom bool
-	inWaiting   bool
-	abandoned   bool
-	// statedEpoch is the last epoch of the session that has stated the attempt or its hold.
-	statedEpoch uint64
-	// isEvicted, with abandoned, says that the gateway ended the connection, and not the client.
-	isEvicted bool
-	// abandonedAt is the cluster time at which abandoned was set.
-	abandonedAt protocol.Time
-	// stop is the reason of the cancelling Release, or StopNone.
-	stop protocol.StopReason
-	// nextReplicaQueryAt is the earliest time of the next protocol.RedirectQuery.
-	nextReplicaQueryAt time.Duration
-	// leaseStart is that of the session at the last Update. readFailure is what phaseVerifying reports.
-	leaseStart  time.Duration
-	readFailure protocol.ReadFailure
-	// verifyAt, unless 0, is when phaseVerifying repeats its report.
-	verifyAt time.Duration
-	// deadline ends phaseParked, phaseUndecided, phasePolling and phaseVerifying.
-	deadline time.Duration
-	// minExpiryUptime must also have passed to end any of them but phasePolling.
-	minExpiryUptime time.Duration
-	call            call
-	// lastLink is the latest link that carried a call. hasRead says that any call has sent a Read.
-	lastLink *Link
-	hasRead  bool
-	// isAckDeferred says that DeferAck has taken the request's last Ack.
-	isAckDeferred bool
+	// owner is the shard that the request is sent to. It differs from the tenant's while the request passes another
+	// owner of a moved tenant.
+	owner *shardState
+	phase phase
+	// Each of the remaining fields belongs to the part that declares its type.
+	entry      tableEntry
+	timeout    requestTimeout
+	client     clientState
+	admission  admissionState
+	counting   countingState
+	redirect   redirectState
+	hold       holdState
+	call       call
+	settlement settlementState
 }
 
 func (r *Request) getKey() protocol.RequestKey {
 	return protocol.NewRequestKey(r.Attempt.Tenant, r.Attempt.RequestID)
 }
 
-func (s *session) appendRequest(request *Request) {
-	request.session, request.previous = s, s.last
-	if s.last == nil {
-		s.first = request
-	} else {
-		s.last.next = request
-	}
-	s.last = request
+// isKeyless reports whether the client waits for the output, and has no request ID with which to ask again.
+func (r *Request) isKeyless() bool { return r.Attempt.GeneratedID && !r.Async }
+
+// isStreamed reports whether the output is server-sent events, and not a response or an error object.
+func (r *Request) isStreamed() bool {
+	return r.Attempt.Stream && r.Status.Outcome.Cause == protocol.CodeNone
 }
 
-func (s *session) removeRequest(request *Request) {
-	if request.previous == nil {
-		s.first = request.next
-	} else {
-		request.previous.next = request.next
+// isRepeatable reports whether the client loses nothing if it is told to ask again.
+func (r *Request) isRepeatable() bool { return !r.Attempt.GeneratedID && r.Delivery.StreamedBytes == 0 }
+
+// getRecipient returns the request's ID on a worker. A handle is unique only within one gateway.
+func (r *Request) getRecipient() uint64 { return r.Attempt.Handle<<32 ^ uint64(r.Attempt.Arrival) }
+
+// ResolveModel sets the pool and the adapter of the attempt from the model that the body names, and reports whether
+// the tenant may use that. It does not retain name.
+func (r *Request) ResolveModel(current *catalog.Catalog, name string) bool {
+	target := current.ResolveModel(r.Attempt.Tenant, name, r.Attempt.RequestID)
+	if target.Pool == 0 {
+		return false
 	}
-	if request.next == nil {
-		s.last = request.previous
+	r.Attempt.Model, r.Attempt.Adapter = target.Pool, target.Adapter
+	if listed := current.FindListedModel(name); listed != nil {
+		r.ModelName = listed.Name
 	} else {
-		request.next.previous = request.previous
+		r.ModelName = current.GetModel(target.Pool).Name
 	}
-	request.previous, request.next = nil, nil
+	return true
 }
+
+// adoptTicketModel makes a duplicate dispatch the model of its open ticket, to which its alias may no longer lead.
+func (r *Request) adoptTicketModel(update *protocol.Update) {
+	r.Attempt.Model, r.Attempt.Adapter = update.Model, update.Adapter
+}
+
+// isUndecidedIn reports whether the request still waits for the answer of that shard. A replica may have redirected it.
+func (r *Request) isUndecidedIn(s *shardState) bool { return r.phase == phaseUndecided && r.owner == s }

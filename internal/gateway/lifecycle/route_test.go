@@ -44,8 +44,8 @@ func TestOneShardsTimeoutMovesNoOtherSession(t *testing.T) {
 		h.runFor(time.Millisecond)
 	}
 	require.EqualValues(t, 1, h.GetStatistics().RouteTimeouts)
-	for _, s := range h.sessions {
-		require.Equal(t, s.shard != 0, s.route == preferredRelay, "shard %d", s.shard)
+	for _, s := range h.shards {
+		require.Equal(t, s.id != 0, s.route.guard == preferredRelay, "shard %d", s.id)
 	}
 }
 
@@ -70,7 +70,7 @@ func TestIdleOrSlowGatewayThatCannotReceiveStopsUsingTheFloor(t *testing.T) {
 			for _, guard := range h.guards {
 				h.paused[guard] = true
 			}
-			h.sessions[0].roundTrip = roundTrip
+			h.shards[0].batches.roundTrip = roundTrip
 			h.runFor(isolationTimeout + busyTickInterval)
 			h.takeItems()
 			h.submit(newRequest(assuredTenant))

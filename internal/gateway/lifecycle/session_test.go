@@ -301,5 +301,5 @@ func TestFloodLeavesRoomAndIsCountedWithoutGaps(t *testing.T) {
 		}
 	}
 	require.Equal(t, maxQuota+2+2*protocol.MaxBatchItems, total)
-	require.Zero(t, h.sessions[0].attemptQuota.count)
+	require.Zero(t, h.shards[0].attempts.attemptQuota.count)
 }

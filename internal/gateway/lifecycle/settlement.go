@@ -9,9 +9,6 @@ import (
 
 // A completed ticket is unsettled, and its bill can be credited, until the leader learns what became of its result.
 
-// verificationInterval is the time from a leader's answer that a credit is pending to the next question.
-const verificationInterval = 50 * time.Millisecond
-
 // settlement is what a finished request tells the leader about an unsettled ticket.
 type settlement uint8
 
@@ -24,12 +21,15 @@ const (
 // settlementQueue has a session's settlements until they are committed. Only then may a worker release their
 // results: a tenant could otherwise evict a result that it has received, and claim it as lost.
 type settlementQueue struct {
+	*environment
+	workers *WorkerClient
+
 	acks []DeferredAck
-	// sentCount of them are in the unacknowledged batches of this epoch.
+	// sentCount of them are in the unacknowledged batches of this generation.
 	sentCount int
 	// isDue makes the next tick send a batch. Otherwise the settlements wait for one, at most for a heartbeat.
 	isDue bool
-	// barrier is the latest protocol.ShardReply.Barrier of this epoch, and echoedBarrier the latest in a batch.
+	// barrier is the latest protocol.ShardReply.Barrier of this generation, and echoedBarrier the latest in a batch.
 	barrier, echoedBarrier uint64
 	// delivering is the unsent part of the protocol.ShardRequest.Delivering that precedes the echo of listedBarrier.
 	delivering    []protocol.DecisionID
@@ -37,37 +37,95 @@ type settlementQueue struct {
 	// writing has the tickets of the responses that are being written, and 0 at each of freeWriteIndexes.
 	writing          []protocol.DecisionID
 	freeWriteIndexes []int
+	// leaseStart is when the latest acknowledged batch was sent; see protocol.SessionLease. unbrokenLeaseStart is
+	// the first leaseStart since that lease last expired.
+	leaseStart, unbrokenLeaseStart time.Duration
 }
 
-// isKeyless reports whether the client waits for the output, and has no request ID with which to ask again.
-func (r *Request) isKeyless() bool { return r.Attempt.GeneratedID && !r.Async }
+// settlementState is what a request needs to settle its ticket.
+type settlementState struct {
+	// leaseStart is that of the shard at the last Update.
+	leaseStart time.Duration
+	// readFailure is what phaseVerifying reports. verifyAt, unless 0, is when it repeats that.
+	readFailure protocol.ReadFailure
+	verifyAt    time.Duration
+	// lastLink is the latest link that carried a call.
+	lastLink *Link
+	// isAckDeferred says that DeferAck has taken the request's last Ack.
+	isAckDeferred bool
+}
+
+// recordLink makes link the one for the request's last Ack.
+func (s *settlementState) recordLink(link *Link) { s.lastLink = link }
+
+func newSettlementQueue(env *environment, workers *WorkerClient) settlementQueue {
+	return settlementQueue{environment: env, workers: workers}
+}
 
 func (r *Request) setSettlementState(update *protocol.Update) {
 	r.Status.IsUnsettled, r.Status.IsCredited = update.IsUnsettled, update.IsCredited
-	r.leaseStart = r.session.leaseStart
+	r.settlement.leaseStart = r.owner.settlements.leaseStart
 }
 
 func (r *Request) getSettlement() settlement {
 	switch {
 	case !r.Status.IsUnsettled || r.Async:
 		return settlementNone
-	case !r.abandoned && r.HasOutput && r.EndReason == EndAnswered:
+	case !r.client.isAbandoned() && r.Delivery.HasOutput && r.EndReason == EndAnswered:
 		return settlementDelivered
-	case r.abandoned && (r.HasDeliveredContent || r.StreamedBytes > 0 && !r.Attempt.Stream):
+	case r.client.isAbandoned() && (r.Delivery.HasDeliveredContent || r.Delivery.StreamedBytes > 0 && !r.Attempt.Stream):
 		return settlementDelivered
-	case r.abandoned && r.isKeyless() && !r.isEvicted:
+	case r.client.isAbandoned() && r.isKeyless() && !r.client.isEvicted():
 		return settlementUndelivered
 	default:
 		return settlementNone
 	}
 }
 
-func (q *settlementQueue) add(ack DeferredAck) {
-	q.acks = append(q.acks, ack)
-	q.isDue = q.isDue || ack.isKeyless || ack.outputBytes >= protocol.OutputBlockBytes
+// mayBeCredited reports whether the leader may have taken this gateway for dead since it sent the request's Status.
+func (r *Request) mayBeCredited(now time.Duration) bool {
+	q, leaseStart := &r.owner.settlements, r.settlement.leaseStart
+	return r.Status.IsUnsettled && !r.Async && (now-leaseStart > protocol.DeliveryLease ||
+		now-q.leaseStart > protocol.SessionLease || leaseStart < q.unbrokenLeaseStart)
 }
 
-func (q *settlementQueue) startEpoch() {
+// addFinishedRequest follows Output.Finish.
+func (q *settlementQueue) addFinishedRequest(request *Request) {
+	if !request.settlement.isAckDeferred {
+		q.add(newFinalAck(request))
+	}
+}
+
+// add sends the Ack to its worker, after the commit of its settlement if it has one.
+func (q *settlementQueue) add(final DeferredAck) {
+	if final.settlement == settlementNone {
+		q.sendAck(&final)
+		return
+	}
+	q.acks = append(q.acks, final)
+	if q.isDue = q.isDue || final.isKeyless || final.outputBytes >= protocol.OutputBlockBytes; q.isDue {
+		q.scheduleTick(q.now + busyTickInterval)
+	}
+}
+
+func (q *settlementQueue) sendAck(final *DeferredAck) {
+	if final.link != nil && (final.ack.IsFetched || final.ack.HasRead || final.ack.IsCommitted) {
+		q.workers.queueAck(final.link, final.ack, final.outputBytes)
+	}
+}
+
+func (q *settlementQueue) hasUncommitted() bool { return len(q.acks) > 0 }
+
+// hasWork reports whether a settlement is uncommitted, or a response is being written.
+func (q *settlementQueue) hasWork() bool {
+	return q.hasUncommitted() || len(q.writing) > len(q.freeWriteIndexes)
+}
+
+func (q *settlementQueue) isBatchDue() bool { return q.isDue }
+
+func (q *settlementQueue) recordBarrier(barrier uint64) { q.barrier = max(q.barrier, barrier) }
+
+func (q *settlementQueue) endGeneration() {
 	q.sentCount, q.barrier, q.listedBarrier, q.echoedBarrier, q.delivering = 0, 0, 0, 0, nil
 }
 
@@ -88,13 +146,14 @@ func (q *settlementQueue) isEchoDue() bool { return q.echoedBarrier < q.barrier 
 
 // mayDeliver reports whether the unfinished request may still give its client the result of an unsettled ticket.
 func (r *Request) mayDeliver() bool {
-	return r.Status.IsUnsettled && !r.Async && (r.phase != phaseVerifying || r.readFailure == protocol.ReadFailureNone)
+	return r.Status.IsUnsettled && !r.Async &&
+		(r.phase != phaseVerifying || r.settlement.readFailure == protocol.ReadFailureNone)
 }
 
 // listDelivering returns the sorted tickets whose results are being read or written.
-func (s *session) listDelivering() []protocol.DecisionID {
-	tickets := slices.DeleteFunc(slices.Clone(s.settlements.writing), func(id protocol.DecisionID) bool { return id == 0 })
-	for request := s.first; request != nil; request = request.next {
+func (q *settlementQueue) listDelivering(requests *requestList) []protocol.DecisionID {
+	tickets := slices.DeleteFunc(slices.Clone(q.writing), func(id protocol.DecisionID) bool { return id == 0 })
+	for request := range requests.all {
 		if request.mayDeliver() {
 			tickets = append(tickets, request.Status.Decision)
 		}
@@ -104,10 +163,9 @@ func (s *session) listDelivering() []protocol.DecisionID {
 }
 
 // echoBarrier sets the Delivering and Barrier of batch, which must already have its settlements.
-func (s *session) echoBarrier(batch *protocol.ShardRequest, room *int) {
-	q := &s.settlements
+func (q *settlementQueue) echoBarrier(batch *protocol.ShardRequest, room *int, requests *requestList) {
 	if q.isEchoDue() && q.listedBarrier == q.echoedBarrier {
-		q.delivering, q.listedBarrier = s.listDelivering(), q.barrier
+		q.delivering, q.listedBarrier = q.listDelivering(requests), q.barrier
 	}
 	batch.Delivering = takeItems(&q.delivering, room)
 	if !q.isDue && len(q.delivering) == 0 {
@@ -116,8 +174,8 @@ func (s *session) echoBarrier(batch *protocol.ShardRequest, room *int) {
 	batch.Barrier = q.echoedBarrier
 }
 
-// addToBatch moves up to *room unsent settlements to batch, and returns their count.
-func (q *settlementQueue) addToBatch(batch *protocol.ShardRequest, room *int) int {
+// addToBatch moves up to *room unsent settlements to batch.
+func (q *settlementQueue) addToBatch(batch *protocol.ShardRequest, room *int) {
 	count := min(len(q.acks)-q.sentCount, *room)
 	batch.Delivered, batch.Undelivered = batch.Delivered[:0], batch.Undelivered[:0]
 	for index := range count {
@@ -130,109 +188,19 @@ func (q *settlementQueue) addToBatch(batch *protocol.ShardRequest, room *int) in
 	*room -= count
 	q.sentCount += count
 	q.isDue = q.sentCount < len(q.acks)
-	return count
 }
 
-// commitSettlements takes the batches that a reply acknowledges, at least one.
-func (m *Machine) commitSettlements(s *session, batches []unacknowledgedBatch) {
-	sentAt := batches[len(batches)-1].monotonicSentAt
-	if m.now-s.leaseStart > protocol.SessionLease {
-		s.unbrokenLeaseStart = sentAt
+// commit takes the acknowledgement of the first count settlements, and of a batch that was sent at sentAt.
+func (q *settlementQueue) commit(count int, sentAt time.Duration) {
+	if q.now-q.leaseStart > protocol.SessionLease {
+		q.unbrokenLeaseStart = sentAt
 	}
-	s.leaseStart = sentAt
-	count, queue := 0, &s.settlements
-	for index := range batches {
-		count += batches[index].settlementCount
-	}
+	q.leaseStart = sentAt
 	for index := range count {
-		m.Workers.sendFinalAck(&queue.acks[index])
+		q.sendAck(&q.acks[index])
 	}
-	queue.acks, queue.sentCount = slices.Delete(queue.acks, 0, count), queue.sentCount-count
-	if count > 0 && m.refusesRequests {
-		m.flushAcks()
+	q.acks, q.sentCount = slices.Delete(q.acks, 0, count), q.sentCount-count
+	if count > 0 && q.refusesRequests {
+		q.workers.flushAcks()
 	}
-}
-
-// mayBeCredited reports whether the leader may have taken this gateway for dead since it sent the request's Status.
-func (e *environment) mayBeCredited(request *Request) bool {
-	s := request.session
-	return request.Status.IsUnsettled && !request.Async && (e.now-request.leaseStart > protocol.DeliveryLease ||
-		e.now-s.leaseStart > protocol.SessionLease || request.leaseStart < s.unbrokenLeaseStart)
-}
-
-// MayHaveUnreadDisconnect reports whether the request is keyless, has had no output, and was open during a pause of
-// this process. Output to a client that left meanwhile would be billed.
-func (m *Machine) MayHaveUnreadDisconnect(request *Request) bool {
-	return request.ReceivedAt < m.lastPause.last && request.isKeyless() && request.StreamedBytes == 0
-}
-
-// postponeAnswer reports whether the request of an unsettled ticket must wait before it is answered.
-func (m *Machine) postponeAnswer(request *Request) bool {
-	switch {
-	case !request.Status.IsUnsettled || request.abandoned || request.phase == phaseVerifying:
-		return false
-	case request.phase == phaseFetching && request.IsOutputUnavailable:
-		m.verifyStatus(request, protocol.ReadUnavailable)
-	case request.phase == phaseFetching && !request.HasOutput:
-		m.verifyStatus(request, protocol.ReadAbsent)
-	case request.HasOutput && m.mayBeCredited(request):
-		m.verifyStatus(request, protocol.ReadFailureNone)
-	case m.MayHaveUnreadDisconnect(request) && !m.output.ConfirmClient(request):
-		m.Workers.endCall(request)
-		request.phase = phaseConfirmingClient
-		m.addWaiting(request)
-	default:
-		return false
-	}
-	return true
-}
-
-// verifyStatus asks the leader whether the request's closed ticket is credited, after it has learned of failure.
-func (m *Machine) verifyStatus(request *Request, failure protocol.ReadFailure) {
-	m.Workers.endCall(request)
-	request.phase, request.readFailure, request.verifyAt = phaseVerifying, failure, 0
-	m.setDecisionDeadline(request, 0)
-	if failure == protocol.ReadFailureNone && !request.isRepeatable() {
-		request.deadline = m.now + m.catalog.Settings.RequestTimeout
-	}
-	m.addWaiting(request)
-	m.sendVerification(request)
-}
-
-func (m *Machine) sendVerification(request *Request) {
-	enqueue(m, request.session, &request.session.pending.watches, protocol.Watch{Handle: request.Attempt.Handle,
-		Ticket: request.Status.Decision, Key: request.getKey(), ReadFailure: request.readFailure})
-}
-
-// handleVerification takes the answer to sendVerification. It is not StateClosed after request_id_retention.
-func (m *Machine) handleVerification(request *Request, update *protocol.Update) {
-	if request.readFailure != protocol.ReadFailureNone && update.IsCreditPending {
-		request.verifyAt = m.now + verificationInterval
-		if m.now-request.ReceivedAt < m.catalog.Settings.RequestTimeout+protocol.DeliveryTimeout {
-			m.setDecisionDeadline(request, 0)
-		}
-		return
-	}
-	request.setSettlementState(update)
-	if request.readFailure != protocol.ReadFailureNone {
-		m.finishRequest(request, EndAnswered)
-		return
-	}
-	request.phase = phaseConfirmingClient
-	m.Workers.collectOutput(request)
-}
-
-// tickVerification tells the client to ask again if the leader does not answer.
-func (m *Machine) tickVerification(request *Request) {
-	if m.now >= request.deadline && m.uptime >= request.minExpiryUptime {
-		request.HasOutput, request.IsOutputUnavailable, request.Response = false, true, nil
-		m.finishRequest(request, EndAnswered)
-	} else if request.verifyAt != 0 && m.now >= request.verifyAt {
-		request.verifyAt = 0
-		m.sendVerification(request)
-	}
-}
-
-func (m *Machine) isSettled() bool {
-	return !slices.ContainsFunc(m.sessions, func(s *session) bool { return len(s.settlements.acks) > 0 })
 }

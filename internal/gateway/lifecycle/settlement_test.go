@@ -31,7 +31,7 @@ func TestWorkerReleasesAResultOnlyAfterItsDeliveryHasCommitted(t *testing.T) {
 	h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
 	h.sendResult(h.startRunning(request), protocol.Result{Body: []byte("answer")})
 	h.update(request, unsettledOnWorker1)
-	require.True(t, request.HasOutput)
+	require.True(t, request.Delivery.HasOutput)
 	h.silentShards[0] = true
 	h.runFor(protocol.MaxAttemptAge + time.Second)
 	require.Greater(t, len(h.takeItems().Delivered), 1, "each new session repeats it")
@@ -69,7 +69,7 @@ func TestResumedGatewayAnswersAWaitingKeylessClientAtOnce(t *testing.T) {
 	h.time += 4 * time.Second
 	h.update(request, unsettledOnWorker1)
 	require.Equal(t, []*Request{request}, h.finished)
-	require.True(t, request.HasOutput)
+	require.True(t, request.Delivery.HasOutput)
 }
 
 func TestResumedGatewayReadsADisconnectBeforeItAnswers(t *testing.T) {
@@ -94,8 +94,8 @@ func TestOutcomeThatWaitedPastTheLeaseIsVerified(t *testing.T) {
 		require.Len(t, h.takeItems().Watches, 1)
 		h.update(request, answer)
 		require.Equal(t, []*Request{request}, h.finished)
-		require.Equal(t, answer.IsUnsettled, request.HasOutput)
-		require.Equal(t, answer.IsCredited, request.Response == nil)
+		require.Equal(t, answer.IsUnsettled, request.Delivery.HasOutput)
+		require.Equal(t, answer.IsCredited, request.Delivery.Response == nil)
 	}
 }
 
@@ -137,7 +137,7 @@ func TestAbsentResultIsUnavailableUntilTheLeaderAnswers(t *testing.T) {
 		h.runFor(time.Second)
 		require.Equal(t, []*Request{request}, h.finished)
 		require.Equal(t, isAnswered, request.Status.IsCredited)
-		require.Equal(t, !isAnswered, request.IsOutputUnavailable)
+		require.Equal(t, !isAnswered, request.Delivery.IsOutputUnavailable)
 	}
 }
 

@@ -34,13 +34,13 @@ func (h *harness) answerStoreRead(t *testing.T, stored []byte, err error) {
 	h.storeReads = nil
 	blocks := slices.Collect(slices.Chunk(stored, protocol.OutputBlockBytes))[read.FirstBlock:]
 	output := resultstore.Output{Blocks: blocks[:min(len(blocks), read.BlockCount)], Length: uint64(len(stored))}
-	h.HandleStoreRead(h.time, &read, output, err)
+	h.Workers.HandleStoreRead(h.time, &read, output, err)
 }
 
 func TestLiveWorkerServesItsResultWithoutTheStore(t *testing.T) {
 	h, request := startFetchWithStore(t, catalog.Live)
 	h.answerRead(h.connectWorker(), []byte("answer"))
-	require.Equal(t, "answer", string(request.Response))
+	require.Equal(t, "answer", string(request.Delivery.Response))
 	require.Empty(t, h.storeReads)
 }
 
@@ -52,8 +52,8 @@ func TestResultIsAbsentOnlyIfTheWorkerAndTheStoreSaySo(t *testing.T) {
 		require.Empty(t, h.finished)
 		h.answerStoreRead(t, []byte("answer"), err)
 		require.Len(t, h.finished, 1)
-		require.Equal(t, err == nil, request.HasOutput, err)
-		require.Equal(t, errors.Is(err, errStoreOutage), request.IsOutputUnavailable, err)
+		require.Equal(t, err == nil, request.Delivery.HasOutput, err)
+		require.Equal(t, errors.Is(err, errStoreOutage), request.Delivery.IsOutputUnavailable, err)
 	}
 }
 
@@ -61,7 +61,7 @@ func TestSilentWorkerIsAskedIfTheStoreLacksTheResult(t *testing.T) {
 	h, request := startFetchWithStore(t, catalog.Silent)
 	h.answerStoreRead(t, nil, resultstore.ErrAbsent)
 	h.answerRead(h.connectWorker(), []byte("answer"))
-	require.Equal(t, "answer", string(request.Response))
+	require.Equal(t, "answer", string(request.Delivery.Response))
 }
 
 func TestResultOfALostWorkerIsUnavailableIfTheStoreLacksItOrHangs(t *testing.T) {
@@ -74,7 +74,7 @@ func TestResultOfALostWorkerIsUnavailableIfTheStoreLacksItOrHangs(t *testing.T) 
 			h.runFor(100 * time.Millisecond)
 		}
 		require.Len(t, h.finished, 1)
-		require.True(t, request.IsOutputUnavailable)
+		require.True(t, request.Delivery.IsOutputUnavailable)
 	}
 }
 
@@ -94,7 +94,7 @@ func TestLargeStoredResultFollowsItsClientAndSurvivesAnError(t *testing.T) {
 	for len(h.finished) == 0 {
 		h.answerStoreRead(t, stored, nil)
 	}
-	require.True(t, request.HasOutput)
+	require.True(t, request.Delivery.HasOutput)
 	require.Equal(t, string(stored), string(h.stream))
 }
 

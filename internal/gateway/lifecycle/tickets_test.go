@@ -26,7 +26,7 @@ func TestResponseWaitsForCommittedOutcome(t *testing.T) {
 	require.Empty(t, h.finished)
 	h.update(request, completedOnWorker1)
 	require.Equal(t, []*Request{request}, h.finished)
-	require.Equal(t, "answer", string(request.Response))
+	require.Equal(t, "answer", string(request.Delivery.Response))
 	require.Len(t, h.dispatches, 1)
 }
 

@@ -68,9 +68,11 @@ func (t *Timing) recordAttemptSent(now time.Duration) {
 func (t *Timing) recordResult(now time.Duration, s *session) {
 	if t != nil && t.resultAt == 0 {
 		t.resultAt = now
-		s.timedReports = append(s.timedReports, t)
+		s.addTimedReport(t)
 	}
 }
+
+func (t *Timing) recordReportSent(now time.Duration) { t.reportSentAt = now }
 
 func (t *Timing) recordOutcome(now time.Duration) {
 	if t != nil {
@@ -79,12 +81,4 @@ func (t *Timing) recordOutcome(now time.Duration) {
 			t.reportSentAt = t.resultAt
 		}
 	}
-}
-
-func (s *session) recordReportsSent(now time.Duration) {
-	for _, timing := range s.timedReports {
-		timing.reportSentAt = now
-	}
-	clear(s.timedReports)
-	s.timedReports = s.timedReports[:0]
 }

@@ -72,7 +72,7 @@ func TestTransferSurvivesStallsAndBrokenLinks(t *testing.T) {
 				h.answerRead(link, output[:generatedCount])
 			}
 		}
-		require.True(t, request.HasOutput, "seed %d", seed)
+		require.True(t, request.Delivery.HasOutput, "seed %d", seed)
 		require.Equal(t, output, h.stream, "seed %d", seed)
 		h.runFor(linkTickInterval + idleTickInterval)
 		expected := protocol.Ack{Ticket: 50, Tenant: assuredTenant, IsFetched: true, HasRead: true,
@@ -119,7 +119,7 @@ func TestTenantsTakeTurnsOnALink(t *testing.T) {
 		require.Equal(t, bestEffortTenant, h.answerRead(link, output).Tenant)
 	}
 	h.answerRead(link, []byte("small"))
-	require.Equal(t, "small", string(small.Response))
+	require.Equal(t, "small", string(small.Delivery.Response))
 }
 
 func TestReadLimitFollowsTheLinksDelay(t *testing.T) {
@@ -271,8 +271,8 @@ func TestOutputIsExpiredOnlyWithProof(t *testing.T) {
 		test.fail(h)
 		h.runFor(repeatableFetchTimeout + time.Second)
 		require.Len(t, h.finished, 1, name)
-		require.False(t, request.HasOutput, name)
-		require.Equal(t, test.isUnavailable, request.IsOutputUnavailable, name)
+		require.False(t, request.Delivery.HasOutput, name)
+		require.Equal(t, test.isUnavailable, request.Delivery.IsOutputUnavailable, name)
 		require.Empty(t, h.takeReportKinds(), name)
 	}
 }
@@ -287,7 +287,7 @@ func TestFetchFollowsARestartedWorker(t *testing.T) {
 	link := h.connectWorker()
 	require.Equal(t, "worker-c", link.Address)
 	require.Equal(t, successor.Incarnation, h.answerRead(link, []byte("answer")).Worker)
-	require.Equal(t, "answer", string(request.Response))
+	require.Equal(t, "answer", string(request.Delivery.Response))
 }
 
 func TestReadMarksTheWorkerThatRanTheTicket(t *testing.T) {
@@ -317,7 +317,7 @@ func TestEveryAckHasTheTenantAndWindowOfItsTicket(t *testing.T) {
 	h.update(h.submit(request),
 		protocol.Update{State: protocol.StateAssigned, Worker: 1, Assignment: protocol.Assignment{ID: 1}, Window: 100})
 	h.sendResult(h.connectWorker(), protocol.Result{State: protocol.JobFinished, Body: []byte("response")})
-	for index, ack := range []protocol.Ack{request.newContentAck(true), request.newFinalAck().ack} {
+	for index, ack := range []protocol.Ack{newContentAck(request, true), newFinalAck(request).ack} {
 		require.EqualValues(t, assuredTenant, ack.Tenant, index)
 		require.Equal(t, protocol.Window(100), ack.Window, index)
 	}

@@ -179,12 +179,12 @@ func TestBodyIsUploadedWholeOnANewLink(t *testing.T) {
 
 func TestBestEffortBodiesKeepTheQueueShort(t *testing.T) {
 	l, request := newLimitedLink(t, 100, 0), newRequest(bestEffortTenant)
-	l.Workers.links.maxCount = 2
+	l.config.MaxWorkerLinks = 2
 	request.Body = make([]byte, 8e6)
 	l.assign(l.submit(request), 1, 2)
 	l.link = l.connectWorker()
 	l.requireArrival(request, 750*time.Millisecond)
-	require.Less(t, l.maxQueueTime, 40*time.Millisecond) // See windowLimits.maxDelay.
+	require.Less(t, l.maxQueueTime, 40*time.Millisecond) // See windowLimits.MaxDelay.
 }
 
 func TestSmallBodiesKeepTheQueueShort(t *testing.T) {

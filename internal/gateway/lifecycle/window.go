@@ -4,11 +4,11 @@ import "time"
 
 // windowLimits are the parameters of a window.
 type windowLimits struct {
-	minBytes, maxBytes int
-	// maxDelay is how much later than the fastest a block may be answered before the window shrinks.
+	MinBytes, MaxBytes int
+	// MaxDelay is how much later than the fastest a block may be answered before the window shrinks.
 	// The window grows until that answer arrives, so other frames wait behind the blocks for up to
-	// twice the sum of maxDelay and the fastest answer, plus one block.
-	maxDelay time.Duration
+	// twice the sum of MaxDelay and the fastest answer, plus one block.
+	MaxDelay time.Duration
 }
 
 // window keeps only as many blocks unanswered as a link carries without queueing, as TCP Vegas does with segments.
@@ -16,7 +16,7 @@ type window struct {
 	// pending has the unanswered blocks, of pendingBytes in all. A worker answers them in order.
 	pending      []pendingBlock
 	pendingBytes int
-	// extraBytes is the size of the window above windowLimits.minBytes.
+	// extraBytes is the size of the window above windowLimits.MinBytes.
 	extraBytes int
 	minLatency time.Duration
 	// pathLatency is the part of the minimal window's latency that its own blocks did not cause, so that no
@@ -34,7 +34,7 @@ type pendingBlock struct {
 }
 
 func (w *window) hasRoom(limits windowLimits) bool {
-	return w.pendingBytes < limits.minBytes+w.extraBytes
+	return w.pendingBytes < limits.MinBytes+w.extraBytes
 }
 
 func (w *window) recordBlock(now time.Duration, byteCount int) {
@@ -63,9 +63,18 @@ func (w *window) recordAnswer(now time.Duration, limits windowLimits, hasWaiting
 	if block.isInMinimalWindow && block.precedingCount > 0 && maxQueueTime < latency {
 		w.pathLatency = latency - maxQueueTime
 	}
-	if latency > max(w.minLatency, w.pathLatency)+limits.maxDelay {
+	if latency > max(w.minLatency, w.pathLatency)+limits.MaxDelay {
 		w.extraBytes = max(w.extraBytes-block.byteCount, 0)
 	} else if hasWaitingBlock {
-		w.extraBytes = min(w.extraBytes+block.byteCount, limits.maxBytes-limits.minBytes)
+		w.extraBytes = min(w.extraBytes+block.byteCount, limits.MaxBytes-limits.MinBytes)
+	}
+}
+
+func (w *window) isIdle() bool { return len(w.pending) == 0 }
+
+// forgetIdleLatency restarts the measurement of an idle link, which may have become slower, or either process busier.
+func (w *window) forgetIdleLatency() {
+	if w.isIdle() {
+		w.minLatency = 0
 	}
 }

@@ -39,7 +39,7 @@ func TestWindowRecoversFromADelayThatItDidNotCause(t *testing.T) {
 			for range 100 {
 				totalBytes += runRound(getRoundTrip())
 			}
-			require.Greater(t, totalBytes/100, limits.maxBytes/2, "%s, %+v", name, limits)
+			require.Greater(t, totalBytes/100, limits.MaxBytes/2, "%s, %+v", name, limits)
 		}
 	}
 }

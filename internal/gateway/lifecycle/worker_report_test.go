@@ -11,7 +11,7 @@ import (
 
 func startWithSlowLeader(t *testing.T, request *Request) (*harness, *Link) {
 	h := newHarness(t, 1, RouteDirect)
-	h.sessions[0].roundTrip = 2 * minWorkerReportRoundTrip
+	h.shards[0].batches.roundTrip = 2 * minWorkerReportRoundTrip
 	return h, h.startRunning(request)
 }
 
@@ -37,7 +37,7 @@ func TestOutcomeThatPrecedesTheResultWaitsForItWithoutARead(t *testing.T) {
 	require.Empty(t, h.finished)
 	h.sendResult(link, protocol.Result{Body: []byte("response")})
 	require.Equal(t, []*Request{request}, h.finished)
-	require.Equal(t, "response", string(request.Response))
+	require.Equal(t, "response", string(request.Delivery.Response))
 	require.Empty(t, h.reads)
 	require.Zero(t, h.detaches)
 	require.Empty(t, h.takeReportKinds())
@@ -57,15 +57,15 @@ func TestResultThatIsLostAfterTheOutcomeIsFetched(t *testing.T) {
 		&protocol.Chunk{Handle: h.reads[0].Handle, Kind: protocol.ChunkRead, Data: []byte("response")},
 	)
 	require.Equal(t, []*Request{request}, h.finished)
-	require.Equal(t, "response", string(request.Response))
+	require.Equal(t, "response", string(request.Delivery.Response))
 }
 
 func TestOnlyASlowGatewayAsksForReportsThroughARelay(t *testing.T) {
 	for weight, expected := range map[int]bool{0: false, protocol.MaxWeight - 1: true, protocol.MaxWeight: false} {
 		request := newRequest(assuredTenant)
 		h, _ := startWithSlowLeader(t, request)
-		h.sessions[0].weight = weight
-		h.sessions[0].isRelayed = true
+		h.shards[0].session.weight = weight
+		h.shards[0].session.isRelayed = true
 		h.Workers.writeCall(request)
 		require.Equal(t, expected, h.getLastDispatch().ReportsOutcome, "weight %d", weight)
 		require.Equal(t, expected, h.getLastDispatch().IsGatewaySlow, "weight %d", weight)

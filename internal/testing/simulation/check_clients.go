@@ -130,9 +130,9 @@ func (c *checker) checkAnswer(answered *attempt) {
 	}
 	output := answered.streamed
 	if logged.outcome.Cause == protocol.CodeNone { // A failure's Response is an error object.
-		output = slices.Concat(output, answered.Response)
+		output = slices.Concat(output, answered.Delivery.Response)
 	}
-	isWhole := answered.isCompleted() && answered.HasOutput && !answered.Async && !answered.isDisconnected &&
+	isWhole := answered.isCompleted() && answered.Delivery.HasOutput && !answered.Async && !answered.isDisconnected &&
 		!answered.isLost
 	if !bytes.HasPrefix(expected, output) || isWhole && len(output) < len(expected) {
 		c.fail(P4, "%v gets %d bytes, %.60q, expected %d, %.60q", answered, len(output), output, len(expected), expected)

@@ -48,7 +48,7 @@ func (h *history) findMissingCredit() string {
 }
 
 func (a *attempt) hasReceivedContent() bool {
-	return a.HasDeliveredContent || !a.request.stream && len(a.streamed) > 0
+	return a.Delivery.HasDeliveredContent || !a.request.stream && len(a.streamed) > 0
 }
 
 // checkCredit checks that a credit has a fault or a departure as its cause, and that its result is not served.

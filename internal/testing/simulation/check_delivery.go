@@ -88,7 +88,7 @@ func (c *checker) checkResultDelivery(id ticketID, ticket *decision, sent *reque
 		return
 	}
 	for _, asked := range sent.attempts {
-		isFinal := !asked.IsOutputUnavailable || asked.submittedAt >= c.healedAt
+		isFinal := !asked.Delivery.IsOutputUnavailable || asked.submittedAt >= c.healedAt
 		if asked.isCompleted() && asked.needsResult() && isFinal {
 			c.fail(Billing, "%v does not get the billed result of ticket %v, closed at %v", asked, id, ticket.closedAt)
 		}

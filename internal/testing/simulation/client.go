@@ -237,7 +237,7 @@ func (s *simulation) finishAttempt(sent *attempt) {
 	}
 	sent.finishedAt = s.now
 	s.openAttemptCount--
-	if sent.HasOutput && len(sent.streamed)+len(sent.Response) > maxOutputBytes/2 {
+	if sent.Delivery.HasOutput && len(sent.streamed)+len(sent.Delivery.Response) > maxOutputBytes/2 {
 		s.result.LargeResponses++
 	}
 	if s.Log != nil {

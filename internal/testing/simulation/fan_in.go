@@ -16,7 +16,7 @@ func (s *simulation) drawGateway(tenant protocol.TenantID) *gateway {
 	}
 	shard := s.history.getCatalog().GetTenant(tenant).Shard
 	for range 10 * s.GatewayCount {
-		if cell, _ := drawn.lifecycle.GetCell(); cell == shard || int(shard) >= s.SubsetShardCount {
+		if cell, _ := drawn.lifecycle.Guards.GetCell(); cell == shard || int(shard) >= s.SubsetShardCount {
 			break
 		}
 		drawn = s.gateways[s.random.IntN(s.GatewayCount)]

@@ -92,7 +92,9 @@ func (a *attempt) needsResult() bool {
 	return isAsked && !a.isDisconnected && !a.isLost
 }
 
-func (a *attempt) hasReceivedResult() bool { return a.isCompleted() && a.HasOutput && a.needsResult() }
+func (a *attempt) hasReceivedResult() bool {
+	return a.isCompleted() && a.Delivery.HasOutput && a.needsResult()
+}
 
 // getDepartureTime returns when the client left, or else when the attempt ended.
 func (a *attempt) getDepartureTime() time.Duration { return cmp.Or(a.leftAt, a.finishedAt) }

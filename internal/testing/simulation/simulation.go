@@ -252,7 +252,7 @@ func (s *simulation) startCluster() {
 	s.startMachines(roleGateway)
 	s.waitUntil(startupTimeout, func() string {
 		for _, g := range s.gateways {
-			if !g.lifecycle.HasStarted() || g.lifecycle.GetCatalog().Keys.Len() == 0 {
+			if !g.lifecycle.Guards.HasStarted() || g.lifecycle.GetCatalog().Keys.Len() == 0 {
 				return g.name + " is not ready"
 			}
 		}

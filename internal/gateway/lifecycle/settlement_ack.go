@@ -1,0 +1,65 @@
+package lifecycle
+
+import "github.com/floorguard/floorguard/internal/net/protocol"
+
+// DeferredAck tells the leader what became of a finished request's result, and then its worker what it may release.
+type DeferredAck struct {
+	ack         protocol.Ack
+	link        *Link // may be nil
+	outputBytes uint64
+	queue       *settlementQueue
+	settlement  settlement
+	isKeyless   bool
+	writeIndex  int // in settlementQueue.writing
+}
+
+func newFinalAck(r *Request) DeferredAck {
+	ack := protocol.Ack{Shard: r.Shard, Ticket: r.Status.Decision, Tenant: r.Attempt.Tenant, Window: r.Status.Window,
+		IsFetched: r.releasesOutput(), HasRead: r.Delivery.hasSentRead()}
+	ack.IsCommitted = !ack.IsFetched && r.Status.State == protocol.StateClosed && r.call.hasReportedCompletion()
+	if ack.HasRead {
+		ack.Recipient = r.getRecipient()
+	}
+	return DeferredAck{ack: ack, link: r.settlement.lastLink,
+		outputBytes: r.Delivery.OutputBytes + uint64(len(r.Delivery.Response)),
+		queue:       &r.owner.settlements, settlement: r.getSettlement(), isKeyless: r.isKeyless()}
+}
+
+// DeferAck is for an Output.Finish that only buffers the response. If isDeferred, the worker keeps
+// the output until the caller passes the Ack to WorkerClient.QueueDeferredAck.
+func (r *Request) DeferAck() (deferred DeferredAck, isDeferred bool) {
+	deferred = newFinalAck(r)
+	r.settlement.isAckDeferred = deferred.ack.IsFetched
+	if r.settlement.isAckDeferred && deferred.settlement != settlementNone {
+		deferred.queue.beginWrite(&deferred)
+	}
+	return deferred, r.settlement.isAckDeferred
+}
+
+// QueueDeferredAck takes the result of DeferAck. The worker releases the output only if all of it isWritten. The
+// ticket is settled either way, because a client that stops reading may have all but the last byte.
+func (w *WorkerClient) QueueDeferredAck(deferred DeferredAck, isWritten bool) {
+	deferred.ack.IsFetched, deferred.ack.IsCommitted = isWritten, !isWritten
+	if deferred.settlement != settlementNone {
+		deferred.queue.endWrite(&deferred)
+	}
+	deferred.queue.add(deferred)
+}
+
+// releasesOutput reports whether the worker retains an output for the finished request that no client needs any more.
+func (r *Request) releasesOutput() bool {
+	switch {
+	case r.Status.State != protocol.StateClosed:
+		return false
+	case r.Status.Outcome.Cause != protocol.CodeNone: // The ticket may have failed although its job completed.
+		return r.call.hasReportedCompletion()
+	case r.Status.IsCredited:
+		return true
+	case r.Async:
+		return false
+	case r.client.isAbandoned(): // An error, and the head of a response that was cut, give the client the request ID.
+		return r.Attempt.GeneratedID && !r.client.isEvicted() && r.Delivery.StreamedBytes == 0
+	default:
+		return r.Delivery.HasOutput && r.EndReason == EndAnswered
+	}
+}

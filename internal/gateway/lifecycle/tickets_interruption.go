@@ -1,0 +1,64 @@
+package lifecycle
+
+import "github.com/floorguard/floorguard/internal/net/protocol"
+
+// detachClient takes Machine.Abandon, or with isEvicted Machine.Evict.
+func (t *ticketTracker) detachClient(request *Request, isEvicted bool) {
+	if request.phase == phaseFinished || request.client.isAbandoned() {
+		return
+	}
+	request.recordDeparture(t.getClusterTime(), isEvicted)
+	switch {
+	case request.Kind == KindLookup || request.phase >= phaseFetching:
+		t.finishRequest(request, EndUnavailable)
+	case request.phase == phaseHolding:
+		t.announceAbsence(request)
+		if isExcessDuplicate(request) {
+			t.releaseAndFail(request)
+		}
+	}
+}
+
+// announceAbsence tells the leader and the worker that the request no longer needs its held ticket to run.
+func (t *ticketTracker) announceAbsence(request *Request) {
+	reportAbsence(request)
+	t.workers.announceAbsence(request)
+}
+
+func (t *ticketTracker) releaseAndFail(request *Request) {
+	if request.phase == phaseHolding {
+		// A client without an Idempotency-Key cannot resume, and the interruption is not its own.
+		if !request.client.isStopped() && request.Attempt.GeneratedID && !request.Async {
+			request.client.interrupt()
+		}
+		sendRelease(request, protocol.Release{Reason: request.client.getStop()})
+	}
+	t.finishRequest(request, EndUnavailable)
+}
+
+// failUnlessBilled is releaseAndFail, except for a client that cannot retry its ticket. Only the committed outcome
+// shows whether that job is stopped before it completes, so the request stays open until then.
+func (t *ticketTracker) failUnlessBilled(request *Request) {
+	switch {
+	case request.Kind != KindExecute || !request.Attempt.GeneratedID || request.Async || request.client.isAbandoned() ||
+		request.phase < phaseHolding:
+		t.releaseAndFail(request)
+	case request.phase == phaseHolding:
+		request.client.interrupt()
+		t.announceAbsence(request)
+	}
+}
+
+// expireHolds ends the requests whose tickets have outlived request_timeout by holdGrace.
+func (t *ticketTracker) expireHolds() {
+	for _, s := range t.shards {
+		for request := range s.requests.all {
+			if t.now-request.ReceivedAt-holdGrace <= t.catalog.Settings.RequestTimeout {
+				break
+			}
+			if request.phase == phaseHolding {
+				t.releaseAndFail(request)
+			}
+		}
+	}
+}
