@@ -21,7 +21,7 @@ import (
 
 const (
 	modelID   = virtualcluster.Model
-	startTime = virtualcluster.Epoch
+	startTime = virtualcluster.StartTime
 	// commitDelay is the longest commit. Every design pays two, so that only the decisions differ.
 	commitDelay = 3 * time.Millisecond
 )

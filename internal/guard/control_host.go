@@ -53,7 +53,7 @@ func (h *controlHost) publishCatalog(next *catalog.Catalog, frame protocol.Frame
 	h.node.router.Catalog.Publish(next, frame, payload)
 }
 
-func (h *controlHost) Lead(epoch uint64) { h.leadership.Store(startControlLeadership(h, epoch)) }
+func (h *controlHost) Lead(tenure uint64) { h.leadership.Store(startControlLeadership(h, tenure)) }
 
 func (h *controlHost) StepDown() {
 	leadership := h.leadership.Swap(nil)

@@ -12,10 +12,10 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/replication"
 )
 
-// controlLeadership drives a control.Sequencer for one epoch.
+// controlLeadership drives a control.Sequencer for one tenure.
 type controlLeadership struct {
 	host     *controlHost
-	epoch    uint64
+	tenure   uint64
 	ctx      context.Context
 	stop     context.CancelFunc
 	applied  chan *catalog.Catalog // never blocks: one change is in flight
@@ -37,10 +37,10 @@ type controlResult struct {
 	err           error
 }
 
-func startControlLeadership(host *controlHost, epoch uint64) *controlLeadership {
+func startControlLeadership(host *controlHost, tenure uint64) *controlLeadership {
 	l := &controlLeadership{
 		host:      host,
-		epoch:     epoch,
+		tenure:    tenure,
 		sequencer: control.NewSequencer(host.node.GetCatalog(), host.appliedAt),
 		applied:   make(chan *catalog.Catalog, 1),
 		commands:  make(chan controlCall),
@@ -70,7 +70,7 @@ func (l *controlLeadership) run() {
 		change, err := l.sequencer.BeginStep(node.time.getMonotonic(), node.Now(), call.actor, call.command)
 		l.mutex.Unlock()
 
-		group.Propose(l.epoch, checkpoints.EncodeChange(before, change, group.GetSealedIndex(), replication.MaxEntryBytes))
+		group.Propose(l.tenure, checkpoints.EncodeChange(before, change, group.GetSealedIndex(), replication.MaxEntryBytes))
 		var after *catalog.Catalog
 		select {
 		case after = <-l.applied:

@@ -29,7 +29,7 @@ func TestNewTermDiscardsQueuedRequests(t *testing.T) {
 	node.router.RecordLeaders(leader)
 	// countRemainingRequests queues one request, records leaders, and empties the inbox.
 	countRemainingRequests := func(leaders ...protocol.Leader) int {
-		request := &protocol.ShardRequest{SessionHeader: protocol.SessionHeader{Epoch: 1}}
+		request := &protocol.ShardRequest{SessionHeader: protocol.SessionHeader{Generation: 1}}
 		require.NoError(t, node.router.RouteFrame(2, protocol.FrameShardRequest, codec.Append(nil, request)))
 		node.router.RecordLeaders(leaders...)
 		var next shardhost.Step

@@ -133,10 +133,10 @@ func (h *shardHost) updateStartTimeLocked() {
 	}
 }
 
-func (h *shardHost) Lead(epoch uint64) {
+func (h *shardHost) Lead(tenure uint64) {
 	h.stateMutex.Lock()
 	defer h.stateMutex.Unlock()
-	h.leadership.Store(newShardLeadership(h, epoch))
+	h.leadership.Store(newShardLeadership(h, tenure))
 	go h.leadership.Load().run()
 }
 

@@ -11,13 +11,13 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/replication"
 )
 
-// shardLeadership drives a shardhost.Leadership for one epoch. A step passes four goroutines, so consecutive
+// shardLeadership drives a shardhost.Leadership for one tenure. A step passes four goroutines, so consecutive
 // steps overlap: prepareSteps does the I/O that its decisions need, run decides, proposeSteps
 // encodes and proposes, and the apply goroutine replies.
 type shardLeadership struct {
 	*shardhost.Leadership
 	host             *shardHost
-	epoch            uint64
+	tenure           uint64
 	startPosition    ledgerstate.Position // of the committed ledger
 	ctx              context.Context
 	stop             context.CancelFunc
@@ -26,12 +26,12 @@ type shardLeadership struct {
 	utilization      utilizationMeter
 }
 
-func newShardLeadership(host *shardHost, epoch uint64) *shardLeadership {
+func newShardLeadership(host *shardHost, tenure uint64) *shardLeadership {
 	node := host.node
 	l := &shardLeadership{
 		Leadership:       host.state.NewLeadership(node.time.getMonotonic(), &node.router.Router),
 		host:             host,
-		epoch:            epoch,
+		tenure:           tenure,
 		startPosition:    host.state.GetLedger().Position,
 		workerStateCalls: make(chan chan []dispatch.WorkerState),
 	}
@@ -92,7 +92,7 @@ func (l *shardLeadership) decideStep(next *shardhost.Step, current *catalog.Cata
 }
 
 func (l *shardLeadership) proposeSteps(group *replication.Group, decided <-chan *shardhost.Step) {
-	proposeEntry := func(entry []byte) { group.Propose(l.epoch, entry) }
+	proposeEntry := func(entry []byte) { group.Propose(l.tenure, entry) }
 	for next := range decided {
 		voided, schedulerFault := l.Propose(next, proposeEntry)
 		if schedulerFault != nil {

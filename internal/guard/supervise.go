@@ -172,7 +172,7 @@ func (n *Node) reviewLeadership(host *shardHost, current *catalog.Catalog, succe
 	state := routing.LeadershipState{
 		Self:            n.self,
 		Shard:           host.id,
-		Epoch:           leadership.epoch,
+		Tenure:          leadership.tenure,
 		Commit:          status.Commit,
 		Replicas:        status.Replicas,
 		OpenTicketCount: host.state.GetOpenTicketCount(),

@@ -19,13 +19,13 @@ func TestAsymmetricRoundTripsDoNotMoveClusterTime(t *testing.T) {
 			for _, member := range []protocol.MemberID{2, 3} {
 				leader.ObservePong(
 					received,
-					epoch.Add(received),
-					&protocol.Pong{Member: member, Sent: sent, Wall: epoch.Add(sent + pingDelay)},
+					start.Add(received),
+					&protocol.Pong{Member: member, Sent: sent, Wall: start.Add(sent + pingDelay)},
 					1,
 				)
 			}
-			leader.SteerToMedian(received, epoch.Add(received), 3, 0)
-			require.Zero(t, leader.Now(received).Sub(epoch.Add(received)), name)
+			leader.SteerToMedian(received, start.Add(received), 3, 0)
+			require.Zero(t, leader.Now(received).Sub(start.Add(received)), name)
 		}
 	}
 }
@@ -34,12 +34,12 @@ func TestWrongWallClockOfTheLeaderCostsAtMostARoundTrip(t *testing.T) {
 	const sent, received = time.Second, time.Second + time.Millisecond
 	for _, wallError := range []time.Duration{-time.Hour, time.Hour} {
 		var leader clock.GuardClock
-		ownWall := epoch.Add(received + wallError)
+		ownWall := start.Add(received + wallError)
 		for _, member := range []protocol.MemberID{2, 3} {
-			leader.ObservePong(received, ownWall, &protocol.Pong{Member: member, Sent: sent, Wall: epoch.Add(sent)}, 1)
+			leader.ObservePong(received, ownWall, &protocol.Pong{Member: member, Sent: sent, Wall: start.Add(sent)}, 1)
 		}
 		leader.SteerToMedian(received, ownWall, 3, 0)
-		require.LessOrEqual(t, leader.Now(received).Sub(epoch.Add(received)).Abs(), received-sent)
+		require.LessOrEqual(t, leader.Now(received).Sub(start.Add(received)).Abs(), received-sent)
 	}
 }
 
@@ -49,10 +49,10 @@ func TestFirstEstimateIsTheWallClockIfTheRoundTripAllowsIt(t *testing.T) {
 		var follower clock.GuardClock
 		follower.ObservePong(
 			received,
-			epoch.Add(received+wallError),
-			&protocol.Pong{Member: 2, Sent: sent, Time: epoch.Add(sent), Wall: epoch.Add(sent)},
+			start.Add(received+wallError),
+			&protocol.Pong{Member: 2, Sent: sent, Time: start.Add(sent), Wall: start.Add(sent)},
 			0,
 		)
-		require.Equal(t, expectedError, follower.Now(received).Sub(epoch.Add(received)), "wall clock error %s", wallError)
+		require.Equal(t, expectedError, follower.Now(received).Sub(start.Add(received)), "wall clock error %s", wallError)
 	}
 }

@@ -221,10 +221,10 @@ func (g *GuardClient) sendEchoRequest(s *shardState, route *Guard) {
 		g.pingGuard(route)
 	}
 	g.output.SendToGuard(route, protocol.FrameShardRequest, &protocol.ShardRequest{SessionHeader: protocol.SessionHeader{
-		Shard:    s.id,
-		Gateway:  g.config.Incarnation,
-		Epoch:    protocol.EchoEpoch,
-		Sequence: s.route.search.addEcho(route, g.uptime),
+		Shard:      s.id,
+		Gateway:    g.config.Incarnation,
+		Generation: protocol.EchoGeneration,
+		Sequence:   s.route.search.addEcho(route, g.uptime),
 	}})
 }
 

@@ -331,7 +331,7 @@ func (h *harness) SendToGuard(guard *Guard, frame protocol.Frame, message codec.
 	if request, isRequest := message.(*protocol.ShardRequest); isRequest && request.IsIdleCounts() {
 		h.idleCounts = append(h.idleCounts, sentBatch{*request, guard})
 		return
-	} else if isRequest && request.Epoch == protocol.EchoEpoch {
+	} else if isRequest && request.Generation == protocol.EchoGeneration {
 		h.echoCounts[guard]++
 		// A leader answers an echo request even when it commits nothing.
 		if !h.paused[guard] && !h.silentShards[request.Shard] &&
@@ -366,7 +366,7 @@ func (h *harness) SendToGuard(guard *Guard, frame protocol.Frame, message codec.
 	case frame == protocol.FrameUnsubscribe:
 		h.subscribed[guard] = false
 	case !h.unacknowledging[guard] && !h.silentShards[batch.Shard] && h.echoDelays[guard] == 0:
-		if header := h.headers[batch.Shard]; header == nil || header.Epoch != batch.Epoch {
+		if header := h.headers[batch.Shard]; header == nil || header.Generation != batch.Generation {
 			if batch.Sequence > 0 {
 				h.inbox = append(
 					h.inbox,
@@ -375,7 +375,7 @@ func (h *harness) SendToGuard(guard *Guard, frame protocol.Frame, message codec.
 				return
 			}
 			h.headers[batch.Shard] = &protocol.ShardReply{
-				SessionHeader: protocol.SessionHeader{Shard: batch.Shard, Gateway: batch.Gateway, Epoch: batch.Epoch},
+				SessionHeader: protocol.SessionHeader{Shard: batch.Shard, Gateway: batch.Gateway, Generation: batch.Generation},
 				FanIn: protocol.FanIn{
 					FlushInterval: h.flushInterval,
 					RetryInterval: h.flushInterval,

@@ -103,7 +103,7 @@ func (m *Machine) HandleReply(now time.Duration, reply *protocol.ShardReply) {
 		return
 	}
 	s := m.shards[reply.Shard]
-	if reply.Epoch == protocol.EchoEpoch {
+	if reply.Generation == protocol.EchoGeneration {
 		m.Guards.handleEchoReply(s, reply)
 		return
 	}

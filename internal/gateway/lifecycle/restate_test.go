@@ -29,9 +29,9 @@ func (h *harness) startManyRunning(count int) *Link {
 	return link
 }
 
-func TestNewEpochRestatesRunningTicketsInTheBackground(t *testing.T) {
+func TestNewGenerationRestatesRunningTicketsInTheBackground(t *testing.T) {
 	const runningCount = 2000
-	for name, startEpoch := range map[string]func(*harness){
+	for name, startGeneration := range map[string]func(*harness){
 		"election": func(h *harness) {
 			h.currentLeader = protocol.Leader{Term: 2, Member: 3}
 			h.sendPong(h.guards[1], 0)
@@ -42,7 +42,7 @@ func TestNewEpochRestatesRunningTicketsInTheBackground(t *testing.T) {
 		link := h.startManyRunning(runningCount)
 		undecided := h.submit(newRequest(assuredTenant))
 		h.takeItems()
-		startEpoch(h)
+		startGeneration(h)
 		h.runFor(time.Millisecond)
 		first := h.takeItems()
 		require.Empty(t, first.Watches, name)

@@ -108,7 +108,7 @@ func (s *session) open(route *Guard) {
 // acceptReply reports whether reply is the next one of the open session, and then takes its acknowledgement.
 func (s *session) acceptReply(reply *protocol.ShardReply) bool {
 	switch {
-	case !s.isOpen() || reply.Epoch != s.generation:
+	case !s.isOpen() || reply.Generation != s.generation:
 		return false
 	case reply.Reset:
 		s.handleReset(reply.Sequence)

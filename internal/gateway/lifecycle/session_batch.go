@@ -77,10 +77,10 @@ func takeItems[T any](list *[]T, room *int) []T {
 func (s *session) sendBatch() {
 	batch, shard := &s.set.batch, s.shard
 	batch.SessionHeader = protocol.SessionHeader{
-		Shard:    shard.id,
-		Gateway:  s.config.Incarnation,
-		Epoch:    s.generation,
-		Sequence: s.sentCount,
+		Shard:      shard.id,
+		Gateway:    s.config.Incarnation,
+		Generation: s.generation,
+		Sequence:   s.sentCount,
 	}
 	batch.DecidedBelow = s.set.requests.findLowestUndecided()
 	used := s.addItemsToBatch(batch)

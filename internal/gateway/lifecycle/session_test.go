@@ -101,9 +101,9 @@ func TestPausedLeaderDoesNotBecomeTheRelay(t *testing.T) {
 	h.currentLeader = protocol.Leader{Term: 4, Member: 3}
 	h.silentShards[0] = false
 	h.sendPong(h.guards[2], 0)
-	epoch := h.getLastBatch().Epoch
+	generation := h.getLastBatch().Generation
 	h.runFor(5 * time.Millisecond)
-	require.Greater(t, h.getLastBatch().Epoch, epoch, "the session reopens at once")
+	require.Greater(t, h.getLastBatch().Generation, generation, "the session reopens at once")
 	h.runFor(2 * minReturnDelay)
 	for _, batch := range h.batches {
 		require.NotSame(t, h.guards[0], batch.guard)
@@ -164,20 +164,20 @@ func TestSlownessCausesNoNewSession(t *testing.T) {
 	require.Equal(t, sessionCount, h.GetStatistics().Sessions)
 }
 
-func TestResetAndGapOpenANewEpoch(t *testing.T) {
+func TestResetAndGapOpenANewGeneration(t *testing.T) {
 	h := newHarness(t, 1, RouteAuto)
 	header := h.getLastBatch().SessionHeader
 	h.HandleReply(h.time, &protocol.ShardReply{SessionHeader: header, Reset: true})
 	h.runFor(resetRetryDelay - time.Millisecond)
-	require.Equal(t, header.Epoch, h.getLastBatch().Epoch)
+	require.Equal(t, header.Generation, h.getLastBatch().Generation)
 	h.runFor(2 * busyTickInterval)
-	require.Equal(t, header.Epoch+1, h.getLastBatch().Epoch)
+	require.Equal(t, header.Generation+1, h.getLastBatch().Generation)
 
-	h.HandleReply(h.time, &protocol.ShardReply{SessionHeader: header, Reset: true}) // about the old epoch
+	h.HandleReply(h.time, &protocol.ShardReply{SessionHeader: header, Reset: true}) // about the old generation
 	h.headers[0].Sequence++
 	h.sendReply(0)
 	h.runFor(2 * time.Millisecond)
-	require.Equal(t, header.Epoch+2, h.getLastBatch().Epoch)
+	require.Equal(t, header.Generation+2, h.getLastBatch().Generation)
 }
 
 func TestManyShardsShareOneGuard(t *testing.T) {

@@ -100,7 +100,7 @@ func (s shape) newGateways() ([]gateway, *shard.Batch) {
 	gateways, batch := make([]gateway, s.gatewayCount), new(shard.Batch)
 	for index := range gateways {
 		gateways[index].batch = protocol.ShardRequest{
-			SessionHeader: protocol.SessionHeader{Gateway: protocol.Incarnation(index + 1), Epoch: 1},
+			SessionHeader: protocol.SessionHeader{Gateway: protocol.Incarnation(index + 1), Generation: 1},
 			Synchronized:  true,
 		}
 		gateways[index].reports = make([][]protocol.Report, s.maxServiceSteps+1)

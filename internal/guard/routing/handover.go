@@ -76,7 +76,7 @@ func IsCatalogFresh(now, catalogTime protocol.Time) bool {
 type LeadershipState struct {
 	Self            protocol.MemberID
 	Shard           protocol.ShardID
-	Epoch, Commit   uint64
+	Tenure, Commit  uint64
 	Replicas        []core.Replica
 	OpenTicketCount int
 	// GetLeader counts a handover that this process has just begun as complete.
@@ -106,19 +106,19 @@ type LeadershipState struct {
 // HandoverPolicy decides when another replica would lead a shard better. The zero value is ready.
 type HandoverPolicy struct {
 	lastHandover time.Duration // monotonic; 0 before the first
-	epoch        uint64
-	preferred    replicaWatch  // during epoch
+	tenure       uint64
+	preferred    replicaWatch  // during tenure
 	fresherSince time.Duration // 0 while no voter has a fresher catalog
 	linkedSince  time.Duration // 0 while listLinkedVoters lists none
-	slowness     slownessWatch // during epoch
+	slowness     slownessWatch // during tenure
 	// linkHandoverCount counts the handovers for ReasonNoControlLink since this guard last led with a link.
 	linkHandoverCount int
 }
 
 // ChooseSuccessor returns the member to which the leadership must move now, and why, or 0.
 func (p *HandoverPolicy) ChooseSuccessor(state *LeadershipState) (successor protocol.MemberID, reason string) {
-	if p.epoch != state.Epoch {
-		p.epoch = state.Epoch
+	if p.tenure != state.Tenure {
+		p.tenure = state.Tenure
 		p.preferred = replicaWatch{}
 		p.fresherSince, p.linkedSince = 0, 0
 		p.slowness = slownessWatch{startedAt: state.Monotonic, sampledAt: state.Monotonic, decideTime: state.DecideTime}

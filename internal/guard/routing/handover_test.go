@@ -35,7 +35,7 @@ func TestLeadershipReturnsOnlyToStableAndCurrentReplica(t *testing.T) {
 func newLeadershipState(otherLeader protocol.MemberID, rates []uint64) *LeadershipState {
 	return &LeadershipState{
 		Self:            2,
-		Epoch:           1,
+		Tenure:          1,
 		Monotonic:       time.Second,
 		Now:             1,
 		OpenTicketCount: 1,
@@ -162,7 +162,7 @@ func TestGuardThatWasSlowAsLeaderReportsThatSpeedLongerEachTime(t *testing.T) {
 func TestStaleLeaderHandsOverOnlyIfAPeerStaysFresher(t *testing.T) {
 	var policy HandoverPolicy
 	var peerTime protocol.Time
-	state := &LeadershipState{Self: 1, Epoch: 1, Replicas: []core.Replica{{ID: 2, State: core.StateVoter}},
+	state := &LeadershipState{Self: 1, Tenure: 1, Replicas: []core.Replica{{ID: 2, State: core.StateVoter}},
 		Catalog:        &catalog.Catalog{Shards: []catalog.Shard{{Replicas: []protocol.MemberID{1, 2, 3}}}},
 		HasControlLink: func(protocol.MemberID) bool { return true },
 		GetCatalogTime: func(protocol.MemberID) protocol.Time { return peerTime }}
@@ -217,7 +217,7 @@ func TestUndoneLinkHandoverTriesTheNextVoterAndBacksOff(t *testing.T) {
 	state.HasControlLink = func(member protocol.MemberID) bool { return member != state.Self }
 	var successors []protocol.MemberID
 	for state.Monotonic < time.Minute {
-		state.Epoch++ // The successor has handed back.
+		state.Tenure++ // The successor has handed back.
 		if successor := runPolicy(&policy, state, time.Minute-state.Monotonic, 0); successor != 0 {
 			successors = append(successors, successor)
 		}

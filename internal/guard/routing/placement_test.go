@@ -45,7 +45,7 @@ func newPlacementModel(leaders ...protocol.MemberID) *placementModel {
 			guard.policies[id] = new(HandoverPolicy)
 		}
 		m.states = append(m.states, LeadershipState{
-			Self: leader, Shard: id, Epoch: 1, Now: 1, OpenTicketCount: 1, Replicas: replicas, Catalog: current,
+			Self: leader, Shard: id, Tenure: 1, Now: 1, OpenTicketCount: 1, Replicas: replicas, Catalog: current,
 			GetLeader:       func(group uint32) protocol.MemberID { return m.states[group-1].Self },
 			GetCatalogTime:  func(protocol.MemberID) protocol.Time { return 1 },
 			HasControlLink:  func(protocol.MemberID) bool { return true },
@@ -95,7 +95,7 @@ func (m *placementModel) reviewLeadership(state *LeadershipState, interval time.
 	}
 	if successor != 0 {
 		state.Self = successor
-		state.Epoch++
+		state.Tenure++
 		m.handoverCount++
 	}
 }

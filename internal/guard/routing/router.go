@@ -114,7 +114,7 @@ func (r *Router) routeShardRequest(via protocol.MemberID, payload []byte) error 
 	leader := r.Process.GetLeader(header.Shard.Group())
 	isHosted, isLeading := r.Process.GetShardRole(header.Shard)
 	if isHosted && leader == r.Self || isLeading && leader == 0 {
-		if header.Epoch == protocol.EchoEpoch && !header.IsIdleCounts() {
+		if header.Generation == protocol.EchoGeneration && !header.IsIdleCounts() {
 			r.routeReply(via, &protocol.ShardReply{SessionHeader: header})
 			return nil
 		}

@@ -76,7 +76,7 @@ func (u *creditUse) addSample(now time.Duration, demand, limit int, delay float6
 	u.updatedAt = now
 }
 
-// sessionCredit outlives a session's epochs.
+// sessionCredit outlives a session's generations.
 type sessionCredit struct {
 	granted int
 	// limit is what the session's own queue allows.

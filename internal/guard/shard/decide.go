@@ -269,7 +269,8 @@ func (d *decider) answerRequest(request *newRequest, job *dispatch.Job, schedule
 	default:
 		admitted.markQueued()
 	}
-	admitted.holders = append(admitted.holders, holder{session: from, epoch: from.reply.Epoch, handle: attempt.Handle})
+	admitted.holders = append(admitted.holders,
+		holder{session: from, generation: from.reply.Generation, handle: attempt.Handle})
 	d.notifier.describeOpen(update, admitted)
 	// A catalog from within the window has its final floor, so this statement needs no PlansVersion.
 	update.FloorFull = isFloorFull && d.step.catalog.Time >= update.Window.Start()

@@ -30,7 +30,7 @@ type fixture struct {
 	archive            requestid.Table
 	sessions           map[protocol.Incarnation]*protocol.SessionHeader // the next header of each gateway
 	lastHandle         uint64
-	lastEpoch          uint64
+	lastGeneration     uint64
 	resetCount         int
 	lastReply          protocol.ShardReply
 	stops              []shard.Stop
@@ -165,8 +165,8 @@ func (f *fixture) run(duration time.Duration) {
 // send sends a gateway's next batch, in a new session if it has none.
 func (f *fixture) send(gateway protocol.Incarnation, batch protocol.ShardRequest) []protocol.Update {
 	if f.sessions[gateway] == nil {
-		f.lastEpoch++
-		f.sessions[gateway] = &protocol.SessionHeader{Gateway: gateway, Epoch: f.lastEpoch}
+		f.lastGeneration++
+		f.sessions[gateway] = &protocol.SessionHeader{Gateway: gateway, Generation: f.lastGeneration}
 	}
 	batch.SessionHeader, batch.Synchronized = *f.sessions[gateway], !f.isRestating
 	f.sessions[gateway].Sequence++

@@ -12,9 +12,9 @@ const maxUnheldKeys = 4096
 
 // holder is an attempt that has a ticket's body and waits for its outcome.
 type holder struct {
-	session *session
-	epoch   uint64 // in which the hold was last stated
-	handle  uint64
+	session    *session
+	generation uint64 // in which the hold was last stated
+	handle     uint64
 	// stopReason is set once its client has left and the ticket should be cancelled.
 	stopReason protocol.StopReason
 	// isAbsent says that its client has left, at leftAt.
@@ -24,11 +24,13 @@ type holder struct {
 	hasReportedContent bool
 }
 
-func (h holder) isReachable() bool { return !h.session.expired && h.epoch == h.session.reply.Epoch }
+func (h holder) isReachable() bool {
+	return !h.session.expired && h.generation == h.session.reply.Generation
+}
 
 // isEnded reports whether the gateway is gone, or did not restate the hold in its new session.
 func (h holder) isEnded() bool {
-	return h.session.expired || h.session.synchronized && h.epoch != h.session.reply.Epoch
+	return h.session.expired || h.session.synchronized && h.generation != h.session.reply.Generation
 }
 
 // holderReviewer finds the holders whose gateways or clients are gone.

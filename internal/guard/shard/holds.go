@@ -29,9 +29,9 @@ func (h *holdHandler) addHolder(from *session, handle uint64, open *ticket) (isD
 		h.log.append(&record.Attach{Ticket: state.ID})
 	}
 	if index := open.findHolder(from, handle); index >= 0 {
-		open.holders[index].epoch = from.reply.Epoch
+		open.holders[index].generation = from.reply.Generation
 	} else {
-		open.appendHolder(holder{session: from, epoch: from.reply.Epoch, handle: handle})
+		open.appendHolder(holder{session: from, generation: from.reply.Generation, handle: handle})
 	}
 	return isDuplicate
 }

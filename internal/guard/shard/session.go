@@ -17,8 +17,8 @@ type session struct {
 	echoedBarrier    uint64        // from its latest batch
 	delay, roundTrip time.Duration // from its latest batch
 	host             uint32        // from its latest batch
-	synchronized     bool          // the gateway has restated all its holds in this epoch
-	broken           bool          // this epoch had a gap
+	synchronized     bool          // the gateway has restated all its holds in this generation
+	broken           bool          // this generation had a gap
 	expired          bool
 	dirty            bool
 	isRelayed        bool // from its latest batch
@@ -46,10 +46,10 @@ type sessionTable struct {
 // acceptRequest returns the request's session if it is the next batch of it.
 func (t *sessionTable) acceptRequest(request *Request, isUsable bool, elapsed time.Duration) *session {
 	current := t.byGateway[request.Gateway]
-	if current != nil && request.Epoch < current.reply.Epoch {
+	if current != nil && request.Generation < current.reply.Generation {
 		return nil
 	}
-	if isUsable && request.Sequence == 0 && (current == nil || request.Epoch > current.reply.Epoch) {
+	if isUsable && request.Sequence == 0 && (current == nil || request.Generation > current.reply.Generation) {
 		if current == nil {
 			current = &session{credit: newSessionCredit()}
 			t.byGateway[request.Gateway], t.ordered = current, append(t.ordered, current)
@@ -61,7 +61,7 @@ func (t *sessionTable) acceptRequest(request *Request, isUsable bool, elapsed ti
 			credit:    current.credit,
 		}
 	}
-	if !isUsable || current == nil || current.broken || request.Epoch != current.reply.Epoch ||
+	if !isUsable || current == nil || current.broken || request.Generation != current.reply.Generation ||
 		request.Sequence != current.reply.Received {
 		if current != nil {
 			current.broken = true

@@ -25,7 +25,7 @@ type Step struct {
 	draft       *shard.Draft // once it is decided
 }
 
-// Leadership runs a shard.Leader for one epoch. Each stage may run on its own goroutine, so that
+// Leadership runs a shard.Leader for one tenure. Each stage may run on its own goroutine, so that
 // consecutive steps overlap.
 type Leadership struct {
 	// IsDiskLow makes the leader refuse best-effort requests.
@@ -151,7 +151,7 @@ func (l *Leadership) queueOutput(output shard.Output, timer StageTimer) {
 	l.pipeline.AddOutput(output)
 }
 
-// confirmEntry takes the commit of this epoch's oldest entry.
+// confirmEntry takes the commit of this tenure's oldest entry.
 func (l *Leadership) confirmEntry() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

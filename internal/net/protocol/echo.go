@@ -1,14 +1,14 @@
 package protocol
 
-// EchoEpoch marks an empty ShardRequest that only tests its route. The process that leads the shard
+// EchoGeneration marks an empty ShardRequest that only tests its route. The process that leads the shard
 // returns the header at once, without a step or a commit. Any other answer is a Reset.
-const EchoEpoch = 0
+const EchoGeneration = 0
 
 // NewIdleCountsHeader returns the header of a ShardRequest that has only an empty Counts, belongs to no session, and
 // gets no reply. An echo request's Sequence is never 0.
 func NewIdleCountsHeader(shard ShardID, gateway Incarnation) SessionHeader {
-	return SessionHeader{Shard: shard, Gateway: gateway, Epoch: EchoEpoch}
+	return SessionHeader{Shard: shard, Gateway: gateway, Generation: EchoGeneration}
 }
 
 // IsIdleCounts reports whether the header is from NewIdleCountsHeader.
-func (h *SessionHeader) IsIdleCounts() bool { return h.Epoch == EchoEpoch && h.Sequence == 0 }
+func (h *SessionHeader) IsIdleCounts() bool { return h.Generation == EchoGeneration && h.Sequence == 0 }

@@ -40,7 +40,7 @@ func newMessages() []codec.Codable {
 func newSampleRequest() *protocol.ShardRequest {
 	outcome := protocol.Outcome{Billed: true, PromptTokens: 7, CompletionTokens: 300, Execution: 90 * time.Millisecond}
 	return &protocol.ShardRequest{
-		SessionHeader: protocol.SessionHeader{Shard: 3, Gateway: 1 << 63, Epoch: 2, Sequence: 9},
+		SessionHeader: protocol.SessionHeader{Shard: 3, Gateway: 1 << 63, Generation: 2, Sequence: 9},
 		Synchronized:  true,
 		Watches:       []protocol.Watch{{Handle: 1, Ticket: 2, Key: protocol.NewRequestKey(5, []byte("a"))}},
 		Reports:       []protocol.Report{{Handle: 4, Ticket: 5, Assignment: 6, Outcome: outcome}},

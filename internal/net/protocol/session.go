@@ -11,7 +11,7 @@ import (
 // volatile: after any loss the gateway opens a new session and restates what it
 // holds.
 //
-// The gateway opens a session (Epoch+1, Sequence 0) at start, when the shard's
+// The gateway opens a session (Generation+1, Sequence 0) at start, when the shard's
 // term changes, on a Reset reply (after a short backoff), on a gap in reply
 // sequence numbers, when it changes route, and after MaxAttemptAge without a
 // reply. In a new session it sends an Attempt (Resent) for each undecided attempt,
@@ -53,10 +53,10 @@ const (
 
 // SessionHeader starts every ShardRequest and ShardReply. Relays decode only this.
 type SessionHeader struct {
-	Shard    ShardID
-	Gateway  Incarnation
-	Epoch    uint64 // from 1
-	Sequence uint64 // from 0 in each epoch, separately for each direction
+	Shard      ShardID
+	Gateway    Incarnation
+	Generation uint64 // from 1
+	Sequence   uint64 // from 0 in each generation, separately for each direction
 }
 
 // Code implements codec.Codable.
@@ -64,7 +64,7 @@ func (h *SessionHeader) Code(c *codec.Coder) {
 	codec.BeginMessage(c)
 	codec.Uint(c, &h.Shard)
 	codec.Fixed64(c, &h.Gateway)
-	codec.Uint(c, &h.Epoch)
+	codec.Uint(c, &h.Generation)
 	codec.Uint(c, &h.Sequence)
 }
 
@@ -99,8 +99,8 @@ type ShardRequest struct {
 	Delivered, Undelivered []DecisionID
 	// Delivering has the unsettled tickets whose results the gateway was reading or writing after it learned of a barrier.
 	Delivering []DecisionID
-	// Barrier echoes a ShardReply.Barrier of this epoch. This batch and the earlier ones settle, or list in Delivering,
-	// every ticket whose result the gateway may deliver on the basis of that reply or an earlier one.
+	// Barrier echoes a ShardReply.Barrier of this generation. This batch and the earlier ones settle, or list in
+	// Delivering, every ticket whose result the gateway may deliver on the basis of that reply or an earlier one.
 	Barrier uint64
 }
 
@@ -522,7 +522,7 @@ const (
 // ShardReply is the leader's batch to a gateway.
 type ShardReply struct {
 	SessionHeader
-	// Reset says that the leader has no session with this Epoch, or found a gap
+	// Reset says that the leader has no session with this Generation, or found a gap
 	// in it. Sequence is then that of the refused batch, and all other fields are meaningless.
 	Reset bool
 	// Received is the count of batches of this session that the leader has handled.

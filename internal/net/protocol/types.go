@@ -64,7 +64,7 @@ func (d DecisionID) AppendText(buffer []byte, shard ShardID) []byte {
 // AssignmentID numbers a shard's assignments of tickets to workers, from 1.
 type AssignmentID uint64
 
-// Time is cluster time in microseconds since the Unix epoch.
+// Time is cluster time in microseconds of Unix time.
 type Time int64
 
 // Window is one whole second of cluster time, in Unix seconds.

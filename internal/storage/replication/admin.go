@@ -67,13 +67,13 @@ func (g *Group) ReadIndex(ctx context.Context) (uint64, error) {
 // SealSegment ends the current segment on all replicas, and returns once this one, which must be
 // the leader, has sealed it.
 func (g *Group) SealSegment(ctx context.Context) error {
-	var index, epoch uint64
+	var index, tenure uint64
 	return g.pollNode(ctx, func(now time.Duration, status core.Status) (err error) {
-		if index == 0 || (status.Epoch != epoch && status.SealedIndex < index) {
+		if index == 0 || (status.Tenure != tenure && status.SealedIndex < index) {
 			if index, err = g.node.ProposeSeal(now); err != nil {
 				return err
 			}
-			epoch = status.Epoch
+			tenure = status.Tenure
 		}
 		if g.sealer.sealedIndex.Load() < index {
 			return newPendingError("the segment that ends at index %d is not sealed", index)
@@ -159,8 +159,8 @@ func (g *Group) changeMembership(
 			return nil
 		}
 		for _, check := range preconditions {
-			// Without an epoch the membership may be old, and the change is refused below.
-			if err := check(status.Membership); err != nil && status.Epoch != 0 {
+			// Without a tenure the membership may be old, and the change is refused below.
+			if err := check(status.Membership); err != nil && status.Tenure != 0 {
 				return err
 			}
 		}

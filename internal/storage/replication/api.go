@@ -30,10 +30,10 @@ type StateMachine interface {
 	// An error stops the replica, and changes none of its files.
 	Apply(index uint64, data []byte) error
 	// Lead reports that this replica is the leader and has applied all earlier entries. Until
-	// StepDown, every Apply is a Propose of this epoch, in order and without a gap.
-	Lead(epoch uint64)
-	// StepDown ends the epoch. It also follows a dropped proposal; Lead is then called again, with
-	// a new epoch, if the replica is still the leader.
+	// StepDown, every Apply is a Propose of this tenure, in order and without a gap.
+	Lead(tenure uint64)
+	// StepDown ends the tenure. It also follows a dropped proposal; Lead is then called again, with
+	// a new tenure, if the replica is still the leader.
 	StepDown()
 	// Snapshot captures the state at the last applied index. The returned writer runs in the
 	// background, at most once. It is called with a failing io.Writer if the snapshot is abandoned.

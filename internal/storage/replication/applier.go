@@ -92,7 +92,7 @@ func (a *applier) processEvent(event *core.Event) error {
 	switch event.Kind {
 	case core.EventLead:
 		a.leading = true
-		machine.Lead(event.Epoch)
+		machine.Lead(event.Tenure)
 	case core.EventStepDown:
 		a.leading = false
 		machine.StepDown()

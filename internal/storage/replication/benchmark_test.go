@@ -48,7 +48,7 @@ func BenchmarkCommit(b *testing.B) {
 				discardLogs(config)
 				config.MinSilence, config.DiskStallTimeout = 5*time.Second, time.Minute
 				machine.onApply = func([]byte) {
-					if machine.getEpoch() != 0 {
+					if machine.getTenure() != 0 {
 						applied <- struct{}{}
 					}
 				}
@@ -58,22 +58,22 @@ func BenchmarkCommit(b *testing.B) {
 				entries = append(entries, generateEntry(shape.entryBytes))
 			}
 			leader := c.waitForLeader()
-			epoch, startCPU := leader.machine.getEpoch(), cputime.Get()
+			tenure, startCPU := leader.machine.getTenure(), cputime.Get()
 			var startTimes []time.Time
 			var latencies []time.Duration
 			b.SetBytes(int64(shape.entryBytes))
-			epochCheck := time.Tick(time.Second)
+			tenureCheck := time.Tick(time.Second)
 			for b.Loop() {
 				for len(startTimes)-len(latencies) < shape.inflightCount {
 					startTimes = append(startTimes, time.Now())
-					leader.Propose(epoch, entries[len(startTimes)%len(entries)])
+					leader.Propose(tenure, entries[len(startTimes)%len(entries)])
 				}
 				for waiting := true; waiting; {
 					select {
 					case <-applied:
 						waiting = false
-					case <-epochCheck:
-						require.Equal(b, epoch, leader.machine.getEpoch(), "the leader changed, which voids the run")
+					case <-tenureCheck:
+						require.Equal(b, tenure, leader.machine.getTenure(), "the leader changed, which voids the run")
 					}
 				}
 				latencies = append(latencies, time.Since(startTimes[len(latencies)]))
@@ -104,7 +104,7 @@ func measureFailover(b *testing.B, inject func(*cluster, *replica) func()) time.
 	c := startCluster(b, threeVoters, nil, func(config *replication.Config, machine *listMachine) {
 		discardLogs(config)
 		machine.onApply = func([]byte) {
-			if machine.getEpoch() != 0 {
+			if machine.getTenure() != 0 {
 				now := int64(time.Since(start))
 				longestStall.Store(max(longestStall.Load(), now-appliedAt.Swap(now)))
 			}
@@ -114,7 +114,7 @@ func measureFailover(b *testing.B, inject func(*cluster, *replica) func()) time.
 	proposeFor := func(duration time.Duration) {
 		for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(time.Millisecond) {
 			for _, r := range c.listRunning() {
-				r.Propose(r.machine.getEpoch(), []byte("value"))
+				r.Propose(r.machine.getTenure(), []byte("value"))
 			}
 		}
 	}
@@ -146,14 +146,14 @@ func BenchmarkRestart(b *testing.B) {
 			c := startCluster(b, []uint64{1}, nil, func(config *replication.Config, machine *listMachine) {
 				discardLogs(config)
 				machine.onApply = func([]byte) {
-					if machine.getEpoch() != 0 {
+					if machine.getTenure() != 0 {
 						applied <- struct{}{}
 					}
 				}
 			})
 			leader, entry := c.waitForLeader(), generateEntry(128<<10)
 			for range logBytes / len(entry) {
-				leader.Propose(leader.machine.getEpoch(), entry)
+				leader.Propose(leader.machine.getTenure(), entry)
 				<-applied
 			}
 			require.NoError(b, leader.SealSegment(b.Context()))

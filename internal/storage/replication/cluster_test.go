@@ -29,7 +29,7 @@ const testTimeout = 60 * time.Second
 type listMachine struct {
 	mutex         sync.Mutex
 	values        []string
-	epoch         uint64
+	tenure        uint64
 	restoreCount  int
 	importedBulk  string
 	applyCount    int
@@ -53,9 +53,9 @@ func (m *listMachine) Apply(_ uint64, data []byte) error {
 	return nil
 }
 
-func (m *listMachine) Lead(epoch uint64) { m.update(func() { m.epoch = epoch }) }
+func (m *listMachine) Lead(tenure uint64) { m.update(func() { m.tenure = tenure }) }
 
-func (m *listMachine) StepDown() { m.update(func() { m.epoch = 0 }) }
+func (m *listMachine) StepDown() { m.update(func() { m.tenure = 0 }) }
 
 func (m *listMachine) Snapshot() func(io.Writer) error {
 	values := m.getValues()
@@ -88,9 +88,9 @@ func (m *listMachine) getValues() (values []string) {
 	return values
 }
 
-func (m *listMachine) getEpoch() (epoch uint64) {
-	m.update(func() { epoch = m.epoch })
-	return epoch
+func (m *listMachine) getTenure() (tenure uint64) {
+	m.update(func() { tenure = m.tenure })
+	return tenure
 }
 
 type packet struct {
@@ -255,14 +255,14 @@ func (c *cluster) waitUntil(description string, condition func() bool) {
 	testsupport.WaitUntil(c.t, testTimeout, time.Millisecond, description, condition)
 }
 
-// waitForLeader returns the replica with the newest epoch.
+// waitForLeader returns the replica with the newest tenure.
 func (c *cluster) waitForLeader(excluded ...*replica) (leader *replica) {
 	c.t.Helper()
 	c.waitUntil("a replica leads", func() bool {
 		var newest uint64
 		for _, r := range c.listRunning(excluded...) {
-			if epoch := r.machine.getEpoch(); epoch > newest {
-				leader, newest = r, epoch
+			if tenure := r.machine.getTenure(); tenure > newest {
+				leader, newest = r, tenure
 			}
 		}
 		return newest != 0
@@ -284,17 +284,17 @@ func (c *cluster) commitValues(count int, excluded ...*replica) {
 	c.t.Helper()
 	for range count {
 		value := fmt.Sprintf("value %d", len(c.expected))
-		var proposedEpoch uint64
+		var proposedTenure uint64
 		c.waitUntil(value+" is committed", func() (committed bool) {
 			leader := c.waitForLeader(excluded...)
-			var epoch uint64
+			var tenure uint64
 			leader.machine.update(func() {
-				epoch = leader.machine.epoch
+				tenure = leader.machine.tenure
 				committed = slices.Contains(leader.machine.values, value)
 			})
-			if !committed && epoch > proposedEpoch {
-				proposedEpoch = epoch
-				leader.Propose(epoch, []byte(value))
+			if !committed && tenure > proposedTenure {
+				proposedTenure = tenure
+				leader.Propose(tenure, []byte(value))
 			}
 			return committed
 		})

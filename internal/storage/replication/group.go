@@ -242,9 +242,9 @@ func (g *Group) runLeaderNotifier() {
 	}
 }
 
-// Propose appends a copy of data, of at most MaxEntryBytes, if epoch is current. It does not wait.
-func (g *Group) Propose(epoch uint64, data []byte) {
-	g.stepNode(func(now time.Duration) { g.node.Propose(now, epoch, data) })
+// Propose appends a copy of data, of at most MaxEntryBytes, if tenure is current. It does not wait.
+func (g *Group) Propose(tenure uint64, data []byte) {
+	g.stepNode(func(now time.Duration) { g.node.Propose(now, tenure, data) })
 }
 
 // Receive processes a message that a peer passed to Network.Send. It does not retain message.

@@ -50,7 +50,7 @@ func TestLeaderFaultsLeadToFailover(t *testing.T) {
 			c.commitValues(3)
 			leader := c.waitForLeader()
 			repair := inject(c, leader)
-			leader.Propose(leader.machine.getEpoch(), []byte("first")) // A disk fault shows only under writes.
+			leader.Propose(leader.machine.getTenure(), []byte("first")) // A disk fault shows only under writes.
 			successor := c.waitForLeader(leader)
 			c.expected = successor.machine.getValues()
 			require.GreaterOrEqual(t, len(c.expected), 4)
@@ -97,7 +97,7 @@ func TestFullDisksStopCommitsUntilSpaceIsFreed(t *testing.T) {
 		r.faults.SetFull(true)
 		assert.Zero(t, r.GetStatus().DiskFreeBytes)
 	}
-	leader.Propose(leader.machine.getEpoch(), []byte(fmt.Sprintf("value %d", len(c.expected))))
+	leader.Propose(leader.machine.getTenure(), []byte(fmt.Sprintf("value %d", len(c.expected))))
 	committedCount := len(c.expected) // The condition's last call can outlast Never.
 	require.Never(
 		t,
@@ -109,24 +109,24 @@ func TestFullDisksStopCommitsUntilSpaceIsFreed(t *testing.T) {
 		r.faults.SetFull(false)
 		assert.Positive(t, r.GetStatus().DiskFreeBytes)
 	}
-	epoch := leader.machine.getEpoch()
-	c.waitUntil("the proposal is committed or its epoch has ended", func() bool {
-		return len(leader.machine.getValues()) > len(c.expected) || c.waitForLeader().machine.getEpoch() != epoch
+	tenure := leader.machine.getTenure()
+	c.waitUntil("the proposal is committed or its tenure has ended", func() bool {
+		return len(leader.machine.getValues()) > len(c.expected) || c.waitForLeader().machine.getTenure() != tenure
 	})
 	c.expected = c.waitForLeader().machine.getValues()
 	c.commitValues(30)
 	c.waitForConvergence()
 }
 
-func TestOversizeProposalEndsTheEpoch(t *testing.T) {
+func TestOversizeProposalEndsTheTenure(t *testing.T) {
 	c := startCluster(t, []uint64{1}, nil, nil)
 	leader := c.waitForLeader()
-	epoch := leader.machine.getEpoch()
-	leader.Propose(epoch, make([]byte, replication.MaxEntryBytes+1))
-	leader.Propose(epoch, []byte("after a gap"))
-	c.waitUntil("a new epoch begins", func() bool { return leader.machine.getEpoch() > epoch })
+	tenure := leader.machine.getTenure()
+	leader.Propose(tenure, make([]byte, replication.MaxEntryBytes+1))
+	leader.Propose(tenure, []byte("after a gap"))
+	c.waitUntil("a new tenure begins", func() bool { return leader.machine.getTenure() > tenure })
 	largest := make([]byte, replication.MaxEntryBytes)
-	leader.Propose(leader.machine.getEpoch(), largest)
+	leader.Propose(leader.machine.getTenure(), largest)
 	c.expected = append(c.expected, string(largest))
 	c.waitForConvergence()
 }

@@ -29,7 +29,7 @@ func declareRestored(config *replication.Config) { config.Restored = true }
 func (c *cluster) requireNoLeader() {
 	require.Never(c.t, func() bool {
 		for _, r := range c.listRunning() {
-			if r.machine.getEpoch() != 0 {
+			if r.machine.getTenure() != 0 {
 				return true
 			}
 		}

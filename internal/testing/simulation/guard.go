@@ -150,7 +150,7 @@ func (g *guard) superviseShards() {
 			&routing.LeadershipState{
 				Self:            g.Self,
 				Shard:           host.id,
-				Epoch:           host.leadership.epoch,
+				Tenure:          host.leadership.tenure,
 				Commit:          node.GetStatus().Commit,
 				Replicas:        node.ListReplicas(now),
 				Monotonic:       now,

@@ -46,8 +46,8 @@ func (h *controlHost) restore(from snapshot) {
 	)
 }
 
-func (h *controlHost) lead(epoch uint64) {
-	l := &controlLeadership{controlHost: h, epoch: epoch, sequencer: control.NewSequencer(h.Catalog.Get(), h.appliedAt)}
+func (h *controlHost) lead(tenure uint64) {
+	l := &controlLeadership{controlHost: h, tenure: tenure, sequencer: control.NewSequencer(h.Catalog.Get(), h.appliedAt)}
 	h.leadership, l.timer = l, h.newTimer(l.startStep)
 	l.timer.reset(0)
 }
@@ -57,10 +57,10 @@ func (h *controlHost) stepDown() {
 	h.leadership = nil
 }
 
-// controlLeadership drives a control.Sequencer for one epoch.
+// controlLeadership drives a control.Sequencer for one tenure.
 type controlLeadership struct {
 	*controlHost
-	epoch      uint64
+	tenure     uint64
 	sequencer  *control.Sequencer
 	timer      *timer
 	isInFlight bool
@@ -99,7 +99,7 @@ func (l *controlLeadership) startStep() {
 		clearEmbeddedWindows(change)
 	}
 	l.isInFlight, l.history.cutOffWorkers[change.Elapsed] = true, l.listCutOffWorkers(l.machine)
-	l.replica.propose(l.epoch, codec.Append(nil, change))
+	l.replica.propose(l.tenure, codec.Append(nil, change))
 }
 
 func (l *controlLeadership) finishStep() {

@@ -75,8 +75,8 @@ func (h *shardHost) newLeaderConfig() shard.Config {
 	return config
 }
 
-func (h *shardHost) lead(epoch uint64) {
-	l := &shardLeadership{shardHost: h, epoch: epoch}
+func (h *shardHost) lead(tenure uint64) {
+	l := &shardLeadership{shardHost: h, tenure: tenure}
 	if h.Seed%4 == 0 {
 		h.state.PrepareTakeover(h.readClusterTime())
 	}
@@ -103,7 +103,7 @@ func (h *shardHost) wakeLeadership() {
 type shardLeadership struct {
 	*shardhost.Leadership
 	*shardHost
-	epoch               uint64
+	tenure              uint64
 	step                shardhost.Step
 	timer               *timer
 	isStepping          bool
@@ -184,7 +184,7 @@ func (l *shardLeadership) finishStep() {
 	l.isStepping = false
 	l.nextTick = l.now + l.GetTickInterval(&l.step)
 	l.Decide(&l.step, l.readMonotonic(), now, current)
-	voided, schedulerFault := l.Propose(&l.step, func(entry []byte) { l.replica.propose(l.epoch, entry) })
+	voided, schedulerFault := l.Propose(&l.step, func(entry []byte) { l.replica.propose(l.tenure, entry) })
 	if schedulerFault != nil && l.hasSchedulerPanicked {
 		l.logf("the scheduler of shard %d panicked on %s", l.id, l.name)
 		l.hasSchedulerPanicked = false

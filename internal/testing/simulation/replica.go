@@ -57,7 +57,7 @@ type directory struct {
 // stateMachine is replication.StateMachine without I/O.
 type stateMachine interface {
 	apply(index uint64, data []byte)
-	lead(epoch uint64)
+	lead(tenure uint64)
 	stepDown()
 	capture() snapshot
 	restore(snapshot)
@@ -114,8 +114,8 @@ func (r *replica) scheduleStep(delay time.Duration, call func(now time.Duration)
 	r.schedule(delay, func() { r.step(call) })
 }
 
-func (r *replica) propose(epoch uint64, data []byte) {
-	r.step(func(now time.Duration) { r.node.Propose(now, epoch, data) })
+func (r *replica) propose(tenure uint64, data []byte) {
+	r.step(func(now time.Duration) { r.node.Propose(now, tenure, data) })
 }
 
 // crash keeps a random prefix of the writes that were not yet synced.
@@ -178,7 +178,7 @@ func (r *replica) applyEvents() {
 		case core.EventLead:
 			r.logf("%s leads group %d", r.name, r.group)
 			r.result.Elections++
-			r.state.lead(event.Epoch)
+			r.state.lead(event.Tenure)
 		case core.EventStepDown:
 			r.logf("%s steps down in group %d", r.name, r.group)
 			r.state.stepDown()

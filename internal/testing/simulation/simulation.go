@@ -191,12 +191,12 @@ func (s *simulation) bootstrapGuards() {
 	bootstrap(protocol.ControlGroup, ids[:s.VoterCount], ids[s.VoterCount:], codec.Append(nil, &genesis))
 }
 
-// findLeader returns the running replica that leads the group in the highest epoch, or nil.
+// findLeader returns the running replica that leads the group in the highest tenure, or nil.
 func (s *simulation) findLeader(group uint32) (leader *replica) {
 	var highest uint64
 	for _, g := range s.guards {
-		if r := g.replicas[group]; r != nil && !g.dead && r.node.GetStatus().Epoch > highest {
-			leader, highest = r, r.node.GetStatus().Epoch
+		if r := g.replicas[group]; r != nil && !g.dead && r.node.GetStatus().Tenure > highest {
+			leader, highest = r, r.node.GetStatus().Tenure
 		}
 	}
 	return leader

@@ -15,10 +15,10 @@ type worker struct {
 	*process
 	host   *core.Host
 	hosted *core.Worker
-	// epoch is the wall clock at the start, which may be wrong by minutes.
-	epoch   protocol.Time
-	timer   *timer
-	running map[*execution]bool
+	// wallStart is the wall clock at the start, which may be wrong by minutes.
+	wallStart protocol.Time
+	timer     *timer
+	running   map[*execution]bool
 	// dispatched lists the assignments that have arrived, for NoFence.
 	dispatched    map[[2]uint64]bool
 	selector      *guardlink.Selector[*socket]
@@ -28,7 +28,7 @@ type worker struct {
 func (s *simulation) bootWorker(p *process) {
 	w := &worker{process: p, running: map[*execution]bool{}, dispatched: map[[2]uint64]bool{}}
 	w.selector = guardlink.NewSelector(p.readMonotonic(), s.GuardCount, s.random.IntN(s.GuardCount), (*socket).Close)
-	w.epoch = origin.Add(s.drawDuration(-10*time.Minute, 10*time.Minute))
+	w.wallStart = origin.Add(s.drawDuration(-10*time.Minute, 10*time.Minute))
 	limits := core.NewDefaultLimits()
 	limits.MinReportingJobs = 0 // The simulated workers are too small to reach the default.
 	limits.ResultCacheBytes = s.ResultCacheBytes
@@ -60,7 +60,7 @@ func (s *simulation) bootWorker(p *process) {
 	}
 }
 
-func (w *worker) readClock() protocol.Time { return w.epoch.Add(w.readMonotonic()) }
+func (w *worker) readClock() protocol.Time { return w.wallStart.Add(w.readMonotonic()) }
 
 // step makes one call to the state machine and reacts to what changed.
 func (w *worker) step(call func(now protocol.Time)) {

@@ -18,8 +18,8 @@ import (
 const (
 	// Model is the only model.
 	Model protocol.ModelID = 1
-	// Epoch is the time at which a cluster starts.
-	Epoch protocol.Time = 1_800_000_000e6
+	// StartTime is the time at which a cluster starts.
+	StartTime protocol.Time = 1_800_000_000e6
 	// NetworkDelay is one hop.
 	NetworkDelay = 200 * time.Microsecond
 	// TickInterval is how often a shard leader calls its scheduler's Tick.
@@ -56,9 +56,9 @@ type event struct {
 	run   func()
 }
 
-// New returns a cluster at Epoch. The IDs of config.Workers must count from 1.
+// New returns a cluster at StartTime. The IDs of config.Workers must count from 1.
 func New(config Config) *Cluster {
-	c := &Cluster{Now: Epoch, Random: rand.New(rand.NewPCG(config.Seed, 0)), config: config}
+	c := &Cluster{Now: StartTime, Random: rand.New(rand.NewPCG(config.Seed, 0)), config: config}
 	limits := core.NewDefaultLimits()
 	limits.ResultCacheBytes = 0
 	limits.ResultRetention = 0 // No gateway acknowledges results, so retained ones would fill MaxUnfetchedBytes.

@@ -23,11 +23,11 @@ const testMaxOutputBytes = 1 << 20
 
 // fixture is a Driver with one monitored backend worker.
 type fixture struct {
-	model   protocol.ModelNames
-	t       *testing.T
-	backend *Backend
-	epoch   time.Time
-	lastID  uint64
+	model     protocol.ModelNames
+	t         *testing.T
+	backend   *Backend
+	startedAt time.Time
+	lastID    uint64
 	// priority, tenant and preempts are those of the next requests.
 	priority protocol.Priority
 	tenant   protocol.TenantID
@@ -44,7 +44,7 @@ type fixture struct {
 func (f *fixture) Update(change func(protocol.Time, *core.Host)) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	change(protocol.Time(1).Add(time.Since(f.epoch)), f.host)
+	change(protocol.Time(1).Add(time.Since(f.startedAt)), f.host)
 }
 
 func startLoop(t *testing.T) *eventloop.Loop {
@@ -58,11 +58,11 @@ func startLoop(t *testing.T) *eventloop.Loop {
 func newFixture(t *testing.T, config Config, slots uint32, cancelDelay time.Duration) *fixture {
 	require.NoError(t, config.Validate())
 	f := &fixture{
-		t:        t,
-		priority: protocol.PriorityBestEffort,
-		epoch:    time.Now(),
-		host:     workertest.NewHost(core.NewDefaultLimits()),
-		replies:  workertest.NewReplies(),
+		t:         t,
+		priority:  protocol.PriorityBestEffort,
+		startedAt: time.Now(),
+		host:      workertest.NewHost(core.NewDefaultLimits()),
+		replies:   workertest.NewReplies(),
 	}
 	f.backend = New(
 		config,
@@ -173,7 +173,7 @@ func (f *fixture) cancelRequest(id uint64) {
 func (f *fixture) waitForResult(id uint64) (result protocol.Result, stream string) {
 	f.t.Helper()
 	f.waitUntil("result", func() (found bool) {
-		f.replies.AnswerAckRequests(protocol.Time(1).Add(time.Since(f.epoch)), f.host)
+		f.replies.AnswerAckRequests(protocol.Time(1).Add(time.Since(f.startedAt)), f.host)
 		result, found = f.replies.Results[id]
 		stream = f.replies.Streams[id]
 		return found

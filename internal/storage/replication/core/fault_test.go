@@ -239,7 +239,7 @@ func TestRemovedLeaderDoesNotBlockTheElection(t *testing.T) {
 	require.NoError(t, removed.node.ChangeMembership(s.now, core.ChangeRemove, removed.id))
 	s.isCut = func(from, _ uint64) bool { return from == removed.id }
 	removed.proposals = append(removed.proposals, "unreplicated")
-	removed.node.Propose(s.now, removed.epoch, []byte("unreplicated"))
+	removed.node.Propose(s.now, removed.tenure, []byte("unreplicated"))
 	s.runFor(time.Second)
 	require.False(t, removed.node.GetStatus().Membership.Contains(removed.id))
 	s.isCut = nil

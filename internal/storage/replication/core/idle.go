@@ -19,7 +19,7 @@ func (n *Node) omitHeartbeatsIfIdle() {
 		p := n.getPeer(member.ID)
 		return member.State == StateRecovering || max(n.now-p.respondedAt, p.matchLag.getLag(n.now)) > n.config.MinSilence
 	}
-	if !n.IsIdle || n.proposer.epoch == 0 || slices.ContainsFunc(n.leaderView, needsHeartbeats) {
+	if !n.IsIdle || n.proposer.tenure == 0 || slices.ContainsFunc(n.leaderView, needsHeartbeats) {
 		return
 	}
 	if next := (n.now/idleHeartbeatInterval + 1) * idleHeartbeatInterval; next > n.deadline {

@@ -14,7 +14,7 @@ func (n *Node) beginLeadership() {
 }
 
 func (n *Node) endLeadership(newTerm bool) {
-	n.proposer.endEpoch()
+	n.proposer.endTenure()
 	n.resetLeadership()
 	for _, p := range n.peers {
 		p.window = appendWindow{}
@@ -62,11 +62,11 @@ func (n *Node) tickLeader() {
 	}
 }
 
-// Propose appends a copy of data if epoch is current. A proposal that exceeds MaxEntryBytes or the
-// limit of uncommitted bytes ends the epoch; the next begins once all earlier entries are committed.
-func (n *Node) Propose(now time.Duration, epoch uint64, data []byte) {
+// Propose appends a copy of data if tenure is current. A proposal that exceeds MaxEntryBytes or the
+// limit of uncommitted bytes ends the tenure; the next begins once all earlier entries are committed.
+func (n *Node) Propose(now time.Duration, tenure uint64, data []byte) {
 	n.now = now
-	if epoch == 0 || epoch != n.proposer.epoch {
+	if tenure == 0 || tenure != n.proposer.tenure {
 		return
 	}
 	n.proposer.proposeData(data)
@@ -75,7 +75,7 @@ func (n *Node) Propose(now time.Duration, epoch uint64, data []byte) {
 // ProposeSeal ends the current segment, and returns the index of its last entry.
 func (n *Node) ProposeSeal(now time.Duration) (uint64, error) {
 	n.now = now
-	if err := n.proposer.checkEpoch(); err != nil {
+	if err := n.proposer.checkTenure(); err != nil {
 		return 0, err
 	}
 	n.proposer.sealIndex = n.proposer.proposeEntry(wal.KindSeal, nil)
@@ -86,7 +86,7 @@ func (n *Node) ProposeSeal(now time.Duration) (uint64, error) {
 // proves that this replica was still the leader after the call.
 func (n *Node) ProposeBarrier(now time.Duration) (uint64, error) {
 	n.now = now
-	if err := n.proposer.checkEpoch(); err != nil {
+	if err := n.proposer.checkTenure(); err != nil {
 		return 0, err
 	}
 	return n.proposer.proposeEntry(wal.KindEmpty, nil), nil
@@ -99,10 +99,10 @@ func (n *Node) ChangeMembership(now time.Duration, change Change, id uint64) err
 	return n.proposer.proposeChange(change, id)
 }
 
-// TransferLeadership ends the epoch and asks a voter to campaign as soon as it has the whole log.
+// TransferLeadership ends the tenure and asks a voter to campaign as soon as it has the whole log.
 // Zero selects the voter with the longest log. Proposals pause meanwhile, so a voter that could not
 // lead at once is refused with ErrRetryable. If the voter is silent for the failure timeout, or has
-// not taken over after MaxSilence, a new epoch begins here.
+// not taken over after MaxSilence, a new tenure begins here.
 func (n *Node) TransferLeadership(now time.Duration, to uint64) error {
 	n.now = now
 	return n.transfer.beginTransfer(to)

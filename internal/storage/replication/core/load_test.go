@@ -53,10 +53,10 @@ func TestCatchUpDoesNotDelayCommits(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s, leader, follower := newLoadedSimulator(t)
 			returning := injectFault(s, leader, follower)
-			epoch := s.getLeader().epoch
+			tenure := s.getLeader().tenure
 			s.longestStall = 0
 			s.waitUntilCaughtUp(returning)
-			assert.Equal(t, epoch, s.getLeader().epoch)
+			assert.Equal(t, tenure, s.getLeader().tenure)
 			assert.Less(t, s.longestStall, 30*time.Millisecond)
 		})
 	}
@@ -156,17 +156,17 @@ func TestStarvedLeaderThatCannotReceiveIsReplacedInASecond(t *testing.T) {
 	assert.Len(t, s.leaders, 2)
 }
 
-func TestLeaderThatCannotBeReplacedKeepsItsEpoch(t *testing.T) {
+func TestLeaderThatCannotBeReplacedKeepsItsTenure(t *testing.T) {
 	s := newSimulator(t, 1, 3, 0, core.Tuning{})
 	leader := s.waitForLeader()
-	epoch := leader.epoch
+	tenure := leader.tenure
 	down := s.machines[leader.id%3]
 	paused := s.machines[(leader.id+1)%3]
 	down.crash()
 	s.runFor(time.Second)
 	paused.pausedUntil = s.now + 200*time.Millisecond
 	s.runFor(time.Second)
-	assert.Equal(t, epoch, leader.epoch)
+	assert.Equal(t, tenure, leader.tenure)
 	assert.Less(t, s.longestStall, 220*time.Millisecond)
 
 	paused.crash()
@@ -182,11 +182,11 @@ func TestLaggingVoterIsNoTransferTarget(t *testing.T) {
 	} {
 		s := newSimulator(t, 1, 3, 0, core.Tuning{})
 		leader := s.waitForLeader()
-		epoch, follower := leader.epoch, s.machines[leader.id%3]
+		tenure, follower := leader.tenure, s.machines[leader.id%3]
 		makeLag(s, follower)
 		s.runFor(200 * time.Millisecond)
 		require.ErrorIs(t, leader.node.TransferLeadership(s.now, follower.id), core.ErrRetryable, name)
-		assert.Equal(t, epoch, leader.node.GetStatus().Epoch, name)
+		assert.Equal(t, tenure, leader.node.GetStatus().Tenure, name)
 
 		follower.applyDelay = 0
 		s.runFor(time.Second)

@@ -224,7 +224,7 @@ func (n *Node) IsUnrecoverable() bool {
 // Status describes a Node.
 type Status struct {
 	Leader, Term, Commit, Applied uint64
-	Epoch                         uint64 // zero unless the replica accepts proposals
+	Tenure                        uint64 // zero unless the replica accepts proposals
 	Recovery                      wal.RecoveryCause
 	Membership                    wal.Membership
 	DurableSequence               uint64
@@ -242,7 +242,7 @@ func (n *Node) GetStatus() Status {
 		Term:            n.term,
 		Commit:          n.commit,
 		Applied:         n.log.applied,
-		Epoch:           n.proposer.epoch,
+		Tenure:          n.proposer.tenure,
 		Recovery:        n.recovery.cause,
 		Membership:      n.log.membership,
 		DurableSequence: n.disk.durableSequence,

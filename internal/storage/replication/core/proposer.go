@@ -11,7 +11,7 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/wal"
 )
 
-// proposer appends a leader's entries, and begins and ends the epochs in which it accepts proposals.
+// proposer appends a leader's entries, and begins and ends the tenures in which it accepts proposals.
 type proposer struct {
 	*replica
 	pacer *pacer
@@ -20,35 +20,35 @@ type proposer struct {
 
 // proposerState is zero on a replica that is not the leader.
 type proposerState struct {
-	// epoch is the index of the empty entry after which proposals are accepted, or zero. Epochs
+	// tenure is the index of the empty entry after which proposals are accepted, or zero. Tenures
 	// therefore increase across all replicas and terms.
-	epoch uint64
-	// barrierIndex is the least index at which an empty entry may begin the next epoch.
+	tenure uint64
+	// barrierIndex is the least index at which an empty entry may begin the next tenure.
 	barrierIndex uint64
 	sealIndex    uint64 // of the last proposed seal entry
 	changeIndex  uint64 // of the last proposed membership change
 }
 
-func (pr *proposer) beginEpochAfter(barrier wal.Entry) {
-	if pr.isLeader() && pr.epoch == 0 && barrier.Term == pr.term && barrier.Index >= pr.barrierIndex {
-		pr.epoch = barrier.Index
-		pr.config.Host.Deliver(Event{Kind: EventLead, Epoch: pr.epoch})
+func (pr *proposer) beginTenureAfter(barrier wal.Entry) {
+	if pr.isLeader() && pr.tenure == 0 && barrier.Term == pr.term && barrier.Index >= pr.barrierIndex {
+		pr.tenure = barrier.Index
+		pr.config.Host.Deliver(Event{Kind: EventLead, Tenure: pr.tenure})
 	}
 }
 
-func (pr *proposer) endEpoch() {
-	if pr.epoch != 0 {
-		pr.epoch = 0
+func (pr *proposer) endTenure() {
+	if pr.tenure != 0 {
+		pr.tenure = 0
 		pr.config.Host.Deliver(Event{Kind: EventStepDown})
 	}
 	pr.barrierIndex = pr.log.last.index + 1
 }
 
-func (pr *proposer) checkEpoch() error {
+func (pr *proposer) checkTenure() error {
 	if !pr.isLeader() {
 		return fmt.Errorf("%w: the leader is member %d", ErrNotLeader, pr.leader)
 	}
-	if pr.epoch == 0 {
+	if pr.tenure == 0 {
 		return fmt.Errorf("%w: leadership is being established or transferred", ErrRetryable)
 	}
 	return nil
@@ -77,7 +77,7 @@ func (pr *proposer) proposeData(data []byte) {
 			"uncommitted_entries",
 			pr.log.last.index-pr.commit,
 		)
-		pr.endEpoch()
+		pr.endTenure()
 		pr.proposeEntry(wal.KindEmpty, nil)
 	} else if pr.log.unsealedBytes >= pr.config.SegmentBytes {
 		pr.proposeSeal()
@@ -85,14 +85,14 @@ func (pr *proposer) proposeData(data []byte) {
 }
 
 func (pr *proposer) proposeSeal() {
-	if pr.epoch != 0 && pr.sealIndex <= pr.log.delivered {
+	if pr.tenure != 0 && pr.sealIndex <= pr.log.delivered {
 		pr.sealIndex = pr.proposeEntry(wal.KindSeal, nil)
 	}
 }
 
 // proposeChange implements Node.ChangeMembership.
 func (pr *proposer) proposeChange(change Change, id uint64) error {
-	if err := errors.Join(checkMemberID(id), pr.checkEpoch()); err != nil {
+	if err := errors.Join(checkMemberID(id), pr.checkTenure()); err != nil {
 		return err
 	}
 	if pr.changeIndex > pr.log.delivered {

@@ -23,7 +23,7 @@ type quorumState struct {
 	// lateTimerCount counts the late timers since a quorum last responded.
 	lateTimerCount int
 	// isResigning is set while no quorum responds. The leader then sends resignations instead of
-	// heartbeats and appends, but keeps its epoch.
+	// heartbeats and appends, but keeps its tenure.
 	isResigning bool
 }
 
@@ -68,7 +68,7 @@ func (q *quorumMonitor) checkQuorum() bool {
 
 // resign asks the followers for an election, since they do not suspect a leader that can send but
 // not receive. It steps down only MaxSilence later: if the others cannot elect a successor, as when
-// one of three is down and one is paused, an end of the epoch would only add to the stall.
+// one of three is down and one is paused, an end of the tenure would only add to the stall.
 func (q *quorumMonitor) resign() {
 	silence := q.now - q.quorumReceivedAt
 	if silence > q.getFailureTimeout()+q.config.MaxSilence {

@@ -81,7 +81,7 @@ func (n *Node) processReadyAfter(isAcknowledgement bool) {
 // isCommitNotice reports whether m only announces the commit of an application entry. The next
 // append or heartbeat does that too, so dropping m saves a third of the packets of a commit.
 func (n *Node) isCommitNotice(m *pb.Message) bool {
-	return n.isAcknowledging && m.GetType() == pb.MsgApp && len(m.GetEntries()) == 0 && n.proposer.epoch != 0 &&
+	return n.isAcknowledging && m.GetType() == pb.MsgApp && len(m.GetEntries()) == 0 && n.proposer.tenure != 0 &&
 		n.proposer.changeIndex <= n.log.applied
 }
 
@@ -149,7 +149,7 @@ func (n *Node) deliverEntries(m *pb.Message) {
 		}
 		n.config.Host.Deliver(Event{Kind: EventCommit, Entry: entry, Membership: n.log.membership})
 		if entry.Kind == wal.KindEmpty && n.transfer.target == 0 {
-			n.proposer.beginEpochAfter(entry)
+			n.proposer.beginTenureAfter(entry)
 		}
 	}
 	n.log.applyLag.observe(n.now, n.log.applied, n.log.delivered)

@@ -80,7 +80,7 @@ type process struct {
 	writing       bool
 	events        []core.Event
 	applied       uint64
-	epoch         uint64
+	tenure        uint64
 	proposals     []string
 	proposalCount int
 }
@@ -146,11 +146,11 @@ func (s *simulator) drawDuration(limit time.Duration) time.Duration {
 
 func (s *simulator) proposePeriodically() {
 	for _, m := range s.machines {
-		if m.epoch != 0 && s.now >= m.pausedUntil && !s.omitsProposals {
+		if m.tenure != 0 && s.now >= m.pausedUntil && !s.omitsProposals {
 			m.proposalCount++
-			value := fmt.Sprintf("%d/%d", m.epoch, m.proposalCount) + strings.Repeat(" ", s.proposalPadding)
+			value := fmt.Sprintf("%d/%d", m.tenure, m.proposalCount) + strings.Repeat(" ", s.proposalPadding)
 			m.proposals = append(m.proposals, value)
-			m.node.Propose(s.now, m.epoch, []byte(value))
+			m.node.Propose(s.now, m.tenure, []byte(value))
 			m.finishStep()
 		}
 	}
@@ -159,7 +159,7 @@ func (s *simulator) proposePeriodically() {
 
 func (s *simulator) getLeader() (leader *machine) {
 	for _, m := range s.machines {
-		if m.epoch != 0 && (leader == nil || m.epoch > leader.epoch) {
+		if m.tenure != 0 && (leader == nil || m.tenure > leader.tenure) {
 			leader = m
 		}
 	}
@@ -294,14 +294,14 @@ func (m *machine) Deliver(event core.Event) {
 func (m *machine) applyEvent(event core.Event) {
 	switch entry := event.Entry; event.Kind {
 	case core.EventLead:
-		require.Zero(m.t, m.epoch, "Lead within an epoch")
-		require.Equal(m.t, m.applied, event.Epoch, "Lead before all earlier entries are applied")
-		m.epoch, m.proposals = event.Epoch, nil
+		require.Zero(m.t, m.tenure, "Lead within a tenure")
+		require.Equal(m.t, m.applied, event.Tenure, "Lead before all earlier entries are applied")
+		m.tenure, m.proposals = event.Tenure, nil
 	case core.EventStepDown:
-		require.NotZero(m.t, m.epoch, "StepDown outside an epoch")
-		m.epoch = 0
+		require.NotZero(m.t, m.tenure, "StepDown outside a tenure")
+		m.tenure = 0
 	case core.EventRestore:
-		require.Zero(m.t, m.epoch, "Restore within an epoch")
+		require.Zero(m.t, m.tenure, "Restore within a tenure")
 		require.Equal(m.t, m.committed[entry.Index].Term, entry.Term)
 		require.Greater(m.t, entry.Index, m.applied)
 		m.applied = entry.Index
@@ -312,7 +312,7 @@ func (m *machine) applyEvent(event core.Event) {
 			m.t.Fatalf("member %d applies %+v after index %d, but another applied %+v", m.id, entry, m.applied, previous)
 		}
 		m.committed[entry.Index], m.applied, m.lastIndex = entry, entry.Index, max(m.lastIndex, entry.Index)
-		if entry.Kind == wal.KindApplication && m.epoch != 0 {
+		if entry.Kind == wal.KindApplication && m.tenure != 0 {
 			if len(m.proposals) == 0 || m.proposals[0] != string(entry.Data) {
 				m.t.Fatalf("leader %d applies %q, expected the first of %q", m.id, entry.Data, m.proposals)
 			}

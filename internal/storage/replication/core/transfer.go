@@ -32,7 +32,7 @@ type transferState struct {
 
 // beginTransfer implements Node.TransferLeadership.
 func (t *transfer) beginTransfer(to uint64) error {
-	if err := t.proposer.checkEpoch(); err != nil || to == t.config.Self {
+	if err := t.proposer.checkTenure(); err != nil || to == t.config.Self {
 		return err
 	}
 	candidates := slices.DeleteFunc(t.listReplicas(), func(replica Replica) bool {
@@ -46,7 +46,7 @@ func (t *transfer) beginTransfer(to uint64) error {
 		return fmt.Errorf("%w: every voter that matches transfer target %d (0 means any) lags", ErrRetryable, to)
 	}
 	target := slices.MaxFunc(candidates, func(a, b Replica) int { return cmp.Compare(a.Match, b.Match) })
-	t.proposer.endEpoch()
+	t.proposer.endTenure()
 	t.target = target.ID
 	t.abortAt = t.now + t.config.MaxSilence + 4*t.disk.latency
 	t.isRequested = false
@@ -64,7 +64,7 @@ func (t *transfer) isLagging(replica Replica) bool {
 func (t *transfer) continueTransfer() {
 	if t.now >= t.abortAt || t.now-t.getPeer(t.target).respondedAt > t.getFailureTimeout() {
 		t.target = 0
-		t.proposer.endEpoch()
+		t.proposer.endTenure()
 		t.proposer.proposeEntry(wal.KindEmpty, nil)
 	} else if t.getMatch(t.target) == t.log.last.index {
 		t.isRequested = true

@@ -77,8 +77,8 @@ type EventKind uint8
 const (
 	EventCommit   EventKind = iota // Entry is committed; Membership is the membership after it
 	EventRestore                   // replace the state with the snapshot at Entry.Index
-	EventLead                      // Epoch begins
-	EventStepDown                  // the current epoch ends
+	EventLead                      // Tenure begins
+	EventStepDown                  // the current tenure ends
 )
 
 // Event is an instruction for the state machine. Events must be processed in order.
@@ -86,5 +86,5 @@ type Event struct {
 	Kind       EventKind
 	Entry      wal.Entry
 	Membership wal.Membership
-	Epoch      uint64
+	Tenure     uint64
 }
