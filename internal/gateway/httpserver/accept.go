@@ -120,7 +120,7 @@ func (s *Server) addConn(conn *Conn, limit int) bool {
 	return true
 }
 
-// removeConn reverses addConn. The connection's account and reservation must no longer change.
+// removeConn reverses addConn. The connection's account and isReserved must no longer change.
 func (s *Server) removeConn(conn *Conn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -248,7 +248,7 @@ func (s *stream) SetInFloor(isInFloor bool) {
 	}
 	if isInFloor != h.isInFloor && (isInFloor || now-h.lastInFloor > inFloorRetention) {
 		h.isInFloor = isInFloor
-		h.updateReservationLocked()
+		h.updateReservedCountLocked()
 	}
 }
 

@@ -28,8 +28,8 @@ type Model struct {
 	random  *rand.Rand
 	pools   map[protocol.ModelID]*pool
 	workers map[protocol.WorkerID]*worker
-	// reservations lists recent first choices, oldest first.
-	reservations []reservation
+	// choices lists recent first choices, oldest first.
+	choices []firstChoice
 }
 
 // pool is the state of the workers and tenants of one served model.
@@ -46,7 +46,7 @@ type pool struct {
 // worker has the fields that the router reads, up to speed.Mean, in its first 64 bytes.
 type worker struct {
 	slots, assigned int32 // slots is 0 while the worker is not schedulable
-	// pending counts reservations without a start in the feed, and confirmed those with one.
+	// pending counts first choices without a start in the feed, and confirmed those with one.
 	pending, confirmed int32
 	// failureRate is the recent fraction of requests that the worker failed.
 	failureRate float64
@@ -63,7 +63,7 @@ type tenant struct {
 	usage
 }
 
-type reservation struct {
+type firstChoice struct {
 	worker *worker
 	expiry protocol.Time
 }
@@ -150,7 +150,7 @@ func (m *Model) proposeBatch(
 	proposals []protocol.Proposal,
 	willRun bool,
 ) {
-	m.expireReservations(now)
+	m.expireChoices(now)
 	var p *pool
 	var candidateCount int
 	for index := range features {
@@ -179,7 +179,7 @@ func (m *Model) proposeBatch(
 		p.recordProposal(&t.usage, proposal)
 		if best != nil && best.getLoad() < best.slots {
 			best.pending++
-			m.reservations = append(m.reservations, reservation{best, now.Add(proposalLifetime)})
+			m.choices = append(m.choices, firstChoice{best, now.Add(proposalLifetime)})
 		}
 	}
 }
@@ -240,16 +240,16 @@ func (m *Model) setWorkers(now protocol.Time, loads []protocol.WorkerLoad) {
 	}
 }
 
-func (m *Model) expireReservations(now protocol.Time) {
+func (m *Model) expireChoices(now protocol.Time) {
 	count := 0
-	for ; count < len(m.reservations) && m.reservations[count].expiry <= now; count++ {
-		if w := m.reservations[count].worker; w.confirmed > 0 {
+	for ; count < len(m.choices) && m.choices[count].expiry <= now; count++ {
+		if w := m.choices[count].worker; w.confirmed > 0 {
 			w.confirmed--
 		} else {
 			w.pending--
 		}
 	}
-	m.reservations = slices.Delete(m.reservations, 0, count)
+	m.choices = slices.Delete(m.choices, 0, count)
 }
 
 func (m *Model) getPool(id protocol.ModelID) *pool {

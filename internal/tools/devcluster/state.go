@@ -38,7 +38,7 @@ type state struct {
 	TenantsApplied bool                `json:"tenants_applied"`
 	APIKeys        map[string]savedKey `json:"api_keys"`
 
-	reservations []net.Listener
+	portListeners []net.Listener
 }
 
 // savedKey is the key that cluster.json publishes for a tenant.
@@ -104,13 +104,13 @@ func (s *state) allocateAddresses(keys []string) error {
 func (s *state) reserveBlock(address string) bool {
 	listener, err := net.Listen("tcp", address)
 	if err == nil {
-		s.reservations = append(s.reservations, listener)
+		s.portListeners = append(s.portListeners, listener)
 	}
 	return err == nil
 }
 
 func (s *state) releaseBlocks() {
-	for _, listener := range s.reservations {
+	for _, listener := range s.portListeners {
 		_ = listener.Close() // An earlier call may have closed it.
 	}
 }

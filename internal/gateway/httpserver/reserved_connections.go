@@ -30,7 +30,7 @@ func (c *Conn) chargeConnection(account *Account) {
 		c.socket.account.Store(account)
 		c.isInFloor = false
 		c.setHasFloorLocked(account.ReservedConnections.Load() > 0)
-		c.updateReservationLocked()
+		c.updateReservedCountLocked()
 	}
 }
 
@@ -49,10 +49,10 @@ func (c *Conn) SetInFloor(isInFloor bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isInFloor = isInFloor
-	c.updateReservationLocked()
+	c.updateReservedCountLocked()
 }
 
-func (c *Conn) updateReservationLocked() {
+func (c *Conn) updateReservedCountLocked() {
 	account := c.socket.account.Load()
 	isReserved := c.isInFloor || account.connectionCount.Load() <= account.ReservedConnections.Load()
 	if isReserved != c.isReserved && !c.isRemoved {
