@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/gob"
 	"errors"
 	"fmt"
 	"net"
@@ -25,7 +24,7 @@ import (
 // chainStartDelay lets every machine see that the others are connected. Each starts by its own clock.
 const chainStartDelay = time.Second
 
-// runChain runs this machine's share of the bare chain. The coordinator writes chain.txt and machines.txt.
+// runChain runs this machine's share of the bare chain. The coordinator writes chain.txt and the tables of usage.
 func (m *machine) runChain(ctx context.Context) error {
 	if m.shardCount < 1 || m.scenario.Cluster.Gateways < 1 || m.scenario.Cluster.Workers < 1 {
 		return errors.New("--bare-chain needs --shards, and the scenario's gateways and workers, to be at least 1")
@@ -41,7 +40,7 @@ func (m *machine) runChain(ctx context.Context) error {
 	if err := m.collectRecords(ctx, false); err != nil {
 		return err
 	}
-	return errors.Join(m.writeChainReport(), m.writeUsageTable())
+	return errors.Join(m.writeChainReport(), m.writeMeasurement())
 }
 
 func (m *machine) waitForAllToReach(ctx context.Context, marker string) error {
@@ -85,10 +84,9 @@ func (m *machine) runChainPart(ctx context.Context) error {
 		duration += phase.Duration
 		phaseEnds = append(phaseEnds, duration)
 	}
-	var usage string
 	var group errgroup.Group
 	group.Go(func() (err error) {
-		usage, err = measureUsage(ctx, m.host, start, start.Add(duration))
+		m.record.Usages, err = m.usageReader.measureUsage(ctx, start, start.Add(duration))
 		return err
 	})
 	for index := range generatorCount {
@@ -108,7 +106,7 @@ func (m *machine) runChainPart(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return m.publishChainRecords(client.samples, usage)
+	return m.publishChainRecords(client.samples)
 }
 
 // startChainNodes returns when this machine's nodes have all their connections. Shard N's leader is guard N.
@@ -146,18 +144,10 @@ func (m *machine) startChainNodes(ctx context.Context, addresses map[pki.Role][]
 	return group.Wait()
 }
 
-func getSamplesFileName(host string) string { return "samples-" + host + ".gob" }
+func getSamplesFileName(host string) string { return "samples-" + host + ".gob.zst" }
 
-func (m *machine) publishChainRecords(samples []chainSample, usage string) error {
-	if err := os.Mkdir(m.getPath(recordsDirectory), 0o700); err != nil {
-		return err
-	}
-	file, err := os.Create(m.getPath(recordsDirectory, getSamplesFileName(m.host)))
-	if err != nil {
-		return err
-	}
-	err = errors.Join(gob.NewEncoder(file).Encode(samples), file.Close(),
-		os.WriteFile(m.getPath(recordsDirectory, getUsageFileName(m.host)), []byte(usage), 0o600))
+func (m *machine) publishChainRecords(samples []chainSample) error {
+	err := errors.Join(writeGob(m.getPath(recordsDirectory, getSamplesFileName(m.host)), samples), m.writeRecord())
 	if err != nil {
 		return err
 	}
@@ -171,12 +161,8 @@ func (m *machine) writeChainReport() error {
 		latencies[phase] = make([][]uint32, m.scenario.Cluster.Gateways)
 	}
 	for _, host := range m.loadHosts {
-		file, err := os.Open(m.getPath(runDirectory, getSamplesFileName(host)))
-		if err != nil {
-			return err
-		}
 		var samples []chainSample
-		if err := errors.Join(gob.NewDecoder(file).Decode(&samples), file.Close()); err != nil {
+		if err := readGob(m.getPath(runDirectory, getSamplesFileName(host)), &samples); err != nil {
 			return err
 		}
 		for _, sample := range samples {

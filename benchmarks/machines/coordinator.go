@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -17,7 +15,7 @@ import (
 // exitTimeout bounds the wait for another machine to see that it is released.
 const exitTimeout = 20 * time.Second
 
-// coordinateRun creates the cluster, plans the run, collects its records and writes machines.txt.
+// coordinateRun creates the cluster, plans the run, collects its records and writes the reports.
 func (m *machine) coordinateRun(ctx context.Context) error {
 	arguments := []string{"init", "--dir", m.getPath(clusterDirectory), "--shards", fmt.Sprint(m.shardCount)}
 	for index, host := range m.guardHosts {
@@ -58,7 +56,7 @@ func (m *machine) coordinateRun(ctx context.Context) error {
 		return err
 	}
 	log.Printf("the records are in %s", m.getPath(runDirectory))
-	return errors.Join(m.writeUsageTable(), m.writeRoleTable())
+	return m.writeMeasurement()
 }
 
 // collectRecords downloads every machine's records, and lets it exit. Guards serve each other's audit reads, so
@@ -117,16 +115,4 @@ func (m *machine) downloadFromAll(ctx context.Context, name, target string) erro
 		group.Go(func() error { return m.downloadDirectory(ctx, host, name, target) })
 	}
 	return group.Wait()
-}
-
-func (m *machine) writeUsageTable() error {
-	table := []byte(usageHeader)
-	for _, host := range m.listHosts() {
-		row, err := os.ReadFile(m.getPath(runDirectory, getUsageFileName(host)))
-		if err != nil {
-			return err
-		}
-		table = append(table, row...)
-	}
-	return os.WriteFile(filepath.Join(m.outputDirectory, "machines.txt"), table, 0o600)
 }

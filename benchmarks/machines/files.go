@@ -16,12 +16,16 @@ import (
 	"github.com/floorguard/floorguard/internal/base/wait"
 )
 
-const pollInterval = 100 * time.Millisecond
+const (
+	pollInterval        = 100 * time.Millisecond
+	attemptFilesPattern = "attempts-*.bin"
+)
 
 // The subdirectories of the work directory. Each is also the name of an archive that a machine publishes.
 const (
 	initialDirectory = "initial"
 	planDirectory    = "plan"
+	hopsDirectory    = "hops"
 	recordsDirectory = "records"
 	// These are empty, and mark the progress of the run.
 	started   = "started"

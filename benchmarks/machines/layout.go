@@ -51,6 +51,20 @@ func (m *machine) listHosts() (hosts []string) {
 	return hosts
 }
 
+// formatRoles returns machineRecord.Roles.
+func (m *machine) formatRoles() string {
+	var roles []string
+	for role, hosts := range map[string][]string{
+		"guard": m.guardHosts, "gateway": m.gatewayHosts, "worker": m.workerHosts, "load": m.loadHosts,
+	} {
+		if slices.Contains(hosts, m.host) {
+			roles = append(roles, role)
+		}
+	}
+	slices.Sort(roles)
+	return strings.Join(roles, "+")
+}
+
 func (m *machine) buildNode(role pki.Role, index int, host string, port, opsPort int) placedNode {
 	name := fmt.Sprintf("%s-%d", role, index+1)
 	owner := string(role)

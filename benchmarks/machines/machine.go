@@ -10,8 +10,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -32,17 +34,23 @@ type machine struct {
 	publications sync.Map
 	// hasUnpackedRecords is set if packing failed. The work directory then stays, so that it can be repeated.
 	hasUnpackedRecords bool
+	usageReader        *usageReader
+	record             machineRecord
 }
 
-func (m *machine) run(ctx context.Context) error {
+func (m *machine) run(ctx context.Context) (err error) {
+	if m.usageReader, err = newUsageReader(); err != nil {
+		return err
+	}
+	m.record = machineRecord{Host: m.host, Roles: m.formatRoles(), CoreCount: runtime.NumCPU(), SortTime: probeProcessor()}
 	if err := os.MkdirAll(m.outputDirectory, 0o700); err != nil {
 		return err
 	}
 	if err := os.MkdirAll(filepath.Dir(m.workDirectory), 0o700); err != nil {
 		return err
 	}
-	// Mkdir fails on an existing directory, which is therefore never removed.
-	if err := os.Mkdir(m.workDirectory, 0o700); err != nil {
+	// Mkdir fails on an existing directory, which is therefore removed only with --resume.
+	if err := os.Mkdir(m.workDirectory, 0o700); err != nil && !m.isResuming {
 		return err
 	}
 	defer m.removeTemporaryFiles()
@@ -52,6 +60,7 @@ func (m *machine) run(ctx context.Context) error {
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /{run}/{name}", m.serveDirectory)
+	mux.HandleFunc("GET /"+clockPath, serveClock)
 	server := &http.Server{Handler: mux}
 	go func() { _ = server.Serve(listener) }() // It returns ErrServerClosed.
 	defer stopServer(server)
@@ -94,8 +103,11 @@ func (m *machine) isChecking() bool { return m.host == m.coordinator && !m.isBar
 
 // runNodes runs this machine's processes and its part of the load and the faults.
 func (m *machine) runNodes(ctx context.Context) (err error) {
-	if err := m.downloadDirectory(ctx, m.coordinator, initialDirectory, clusterDirectory); err != nil {
-		return err
+	if !m.isResuming { // The initial files would replace those that a guard has removed or lost.
+		if err := m.downloadDirectory(ctx, m.coordinator, initialDirectory, clusterDirectory); err != nil {
+			return err
+		}
+		syscall.Sync() // A power loss must not take the credentials.
 	}
 	cluster, err := clusterfile.Read(m.getPath(clusterDirectory))
 	if err != nil {
@@ -120,6 +132,7 @@ func (m *machine) runNodes(ctx context.Context) (err error) {
 		}
 		err = errors.Join(err, group.Wait())
 	}()
+	start := time.Now()
 	for _, node := range localNodes {
 		if err := processes.RestartNode(node.Name); err != nil {
 			return err
@@ -130,14 +143,24 @@ func (m *machine) runNodes(ctx context.Context) (err error) {
 			return fmt.Errorf("%s is not ready; see %s", node.Name, node.LogFile)
 		}
 	}
-	err = errors.Join(m.publishDirectory(started), m.downloadDirectory(ctx, m.coordinator, planDirectory, runDirectory))
+	m.record.StartTime = time.Since(start)
+	log.Printf("the nodes were ready after %.1f s", m.record.StartTime.Seconds())
+	m.record.ClockProbes[0] = m.probeClock(ctx)
+	if m.isResuming {
+		err = os.RemoveAll(m.getPath(runDirectory)) // A power loss may have left its files empty.
+	}
+	err = errors.Join(err, m.publishDirectory(started), m.downloadDirectory(ctx, m.coordinator, planDirectory, runDirectory))
 	part := slices.Index(m.listHosts(), m.host)
 	if err != nil || part < 0 {
 		return err
 	}
+	run, err := history.ReadRun(m.getPath(runDirectory))
+	if err != nil {
+		return err
+	}
 	// After an error the nodes stay up, and the records are published, so that the other machines can finish.
-	return errors.Join(m.runPart(ctx, part), m.publishDirectory(loadEnded),
-		m.packRecords(ctx, part), m.publishDirectory(recordsDirectory), m.waitForRelease(ctx))
+	return errors.Join(m.runPart(ctx, run, part, localNodes), m.publishDirectory(loadEnded), m.joinTraces(ctx, run),
+		m.packRecords(ctx, part), m.writeRecord(), m.publishDirectory(recordsDirectory), m.waitForRelease(ctx))
 }
 
 func (m *machine) waitForRelease(ctx context.Context) error {
@@ -145,25 +168,23 @@ func (m *machine) waitForRelease(ctx context.Context) error {
 	return m.downloadDirectory(ctx, m.coordinator, marker, marker)
 }
 
-// runPart offers this machine's load, injects its faults, and adds its usage to recordsDirectory.
-func (m *machine) runPart(ctx context.Context, part int) error {
-	if err := os.Mkdir(m.getPath(recordsDirectory), 0o700); err != nil {
-		return err
-	}
-	run, err := history.ReadRun(m.getPath(runDirectory))
-	if err != nil {
-		return err
-	}
-	var usage string
+// runPart offers this machine's load, injects its faults, and measures the machine and its gateways.
+func (m *machine) runPart(ctx context.Context, run *history.Run, part int, localNodes []clusterfile.Node) error {
+	start, end := time.UnixMicro(run.Start), time.UnixMicro(run.GetEnd())
 	var group errgroup.Group
 	group.Go(func() (err error) {
-		usage, err = measureUsage(ctx, m.host, time.UnixMicro(run.Start), time.UnixMicro(run.GetEnd()))
+		m.record.Usages, err = m.usageReader.measureUsage(ctx, start, end)
 		return err
 	})
-	group.Go(func() error { return m.recordPhaseCounters(ctx, run) })
-	group.Go(func() error { return m.runBench(ctx, "run", runDirectory, "--part", fmt.Sprint(part)) })
-	err = group.Wait()
-	return errors.Join(err, os.WriteFile(m.getPath(recordsDirectory, getUsageFileName(m.host)), []byte(usage), 0o600))
+	group.Go(func() error {
+		err := m.runBench(ctx, "run", runDirectory, "--part", fmt.Sprint(part))
+		m.record.DrainTime = max(time.Since(end), 0)
+		return err
+	})
+	samples := readHopSamples(ctx, localNodes, end)
+	err := group.Wait()
+	m.record.ClockProbes[1] = m.probeClock(ctx)
+	return errors.Join(err, m.publishHopSamples(samples), os.MkdirAll(m.getPath(recordsDirectory), 0o700))
 }
 
 // packRecords waits until the cluster has drained, and adds what the checker needs to recordsDirectory.
@@ -177,7 +198,7 @@ func (m *machine) packRecords(ctx context.Context, part int) error {
 	}
 	start := time.Now()
 	packErr := m.runBench(ctx, "pack", runDirectory, arguments...)
-	log.Printf("packing took %.1f s", time.Since(start).Seconds())
+	m.record.PackTime = time.Since(start)
 	m.hasUnpackedRecords = packErr != nil
 	directory := m.getPath(runDirectory)
 	paths := append(checker.GetPackPaths(directory, part), history.GetObservationsPath(directory, part))
@@ -193,7 +214,7 @@ func (m *machine) packRecords(ctx context.Context, part int) error {
 	if err != nil {
 		return err
 	}
-	attemptFiles, err := filepath.Glob(filepath.Join(directory, "attempts-*.bin"))
+	attemptFiles, err := filepath.Glob(filepath.Join(directory, attemptFilesPattern))
 	for _, path := range attemptFiles {
 		err = errors.Join(err, os.Remove(path))
 	}
@@ -204,8 +225,6 @@ func fileExists(path string) bool {
 	_, err := os.Stat(path)
 	return err == nil
 }
-
-func getUsageFileName(host string) string { return "machine-" + host + ".txt" }
 
 // runBench runs a bench subcommand on a subdirectory, with its output in SUBCOMMAND.txt.
 func (m *machine) runBench(ctx context.Context, subcommand, directory string, arguments ...string) error {

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -28,7 +29,8 @@ type options struct {
 	shardCount                                       int
 	timeout, startDelay, flushInterval               time.Duration
 	backendURL                                       string
-	isBareChain, skipsCheck, isSteered               bool
+	isBareChain, skipsCheck, isSteered, isResuming   bool
+	isReporting                                      bool
 }
 
 func main() {
@@ -63,6 +65,8 @@ func main() {
 		time.Millisecond,
 		"with --bare-chain, the least time between a gateway's writes to a leader",
 	)
+	pflag.BoolVar(&o.isResuming, "resume", false, "restart a guard's machine in the middle of a run, as after a power loss")
+	pflag.BoolVar(&o.isReporting, "report", false, "only write the tables again, from OUTPUT/RUN/"+measurementFileName)
 	pflag.Parse()
 	if err := runMachine(o); err != nil {
 		log.Fatal(err)
@@ -70,9 +74,15 @@ func main() {
 }
 
 func runMachine(o options) error {
+	if o.isReporting {
+		return writeReports(filepath.Join(o.outputDirectory, o.runName))
+	}
 	if o.host == "" || o.coordinator == "" ||
 		min(len(o.guardHosts), len(o.gatewayHosts), len(o.workerHosts), len(o.loadHosts)) == 0 {
 		return errors.New("--host, --coordinator, --guards, --gateways, --workers and --load are required")
+	}
+	if o.isResuming && (o.host == o.coordinator || slices.Contains(o.loadHosts, o.host)) {
+		return errors.New("--resume needs a --host that is neither --coordinator nor in --load")
 	}
 	s, err := scenario.Load(o.scenarioFile, "")
 	if err != nil {

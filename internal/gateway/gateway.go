@@ -223,6 +223,7 @@ func Run(ctx context.Context, config Config) error {
 	defer runtime.KeepAlive(make([]byte, heapBallastBytes))
 	touchHeap(heapBallastBytes + heapBallastBytes/2)
 	config.Ops.SetWeight(g.getWeight)
+	config.Ops.HandleProfile("GET /debug/hops", g.serveHopSamples)
 	if config.EnableFaultInjection {
 		config.Ops.HandleFault(g.setFault)
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -24,6 +25,8 @@ type metrics struct {
 	resultStoreErrors prometheus.Counter
 	admissionSeconds  prometheus.Histogram
 	hopSeconds        *prometheus.HistogramVec
+	// hopSamples is nil unless a client reads /debug/hops.
+	hopSamples atomic.Pointer[chan HopSample]
 }
 
 func (m *metrics) countResponse(code string) {

@@ -229,7 +229,7 @@ func (g *gateway) Finish(request *lifecycle.Request) {
 	x.release()
 	bufferpool.Release(x.Body)
 	x.Body = nil
-	g.metrics.observeHops(request)
+	g.observeHops(request)
 	if x.conn == nil {
 		return
 	}

@@ -35,6 +35,8 @@ func (h Hop) String() string { return hopNames[h] }
 type Timing struct {
 	// Each monotonic time is 0 until it is reached.
 	attemptSentAt, resultAt, reportSentAt, closedAt time.Duration
+	// GuardAddress is that of the guard to which the session led when the result arrived, or "".
+	GuardAddress string
 }
 
 // GetHops returns the durations of a sampled request's hops. It returns false unless this
@@ -68,6 +70,9 @@ func (t *Timing) recordAttemptSent(now time.Duration) {
 func (t *Timing) recordResult(now time.Duration, s *session) {
 	if t != nil && t.resultAt == 0 {
 		t.resultAt = now
+		if guard := s.shard.route.getGuard(); guard != nil {
+			t.GuardAddress = guard.Address
+		}
 		s.addTimedReport(t)
 	}
 }

@@ -1,5 +1,5 @@
 // Package ops serves a node's operations endpoints: /healthz, /readyz, /agent-check, /metrics and, when enabled,
-// /debug/pprof and /fault. They are unauthenticated and separate from tenant traffic.
+// /debug and /fault. They are unauthenticated and separate from tenant traffic.
 package ops
 
 import (
@@ -35,6 +35,7 @@ type Server struct {
 
 	checkReadiness atomic.Pointer[func() error]
 	getWeight      atomic.Pointer[func() int]
+	isProfiling    bool
 }
 
 // New returns a server that is healthy, and not ready until SetReadiness is called.
@@ -61,10 +62,18 @@ func (s *Server) SetReadiness(check func() error) { s.checkReadiness.Store(&chec
 
 // EnableProfiling serves the Go profiles under /debug/pprof.
 func (s *Server) EnableProfiling() {
+	s.isProfiling = true
 	s.Mux.HandleFunc("/debug/pprof/", pprof.Index)
 	s.Mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	s.Mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
 	s.Mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+}
+
+// HandleProfile serves a node's own profile at pattern, if EnableProfiling has been called.
+func (s *Server) HandleProfile(pattern string, handler http.HandlerFunc) {
+	if s.isProfiling {
+		s.Mux.HandleFunc(pattern, handler)
+	}
 }
 
 // HandleFault serves PUT /fault. It passes the trimmed request body to setFault, whose error
