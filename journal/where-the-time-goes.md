@@ -7,3 +7,121 @@
 3. At which multiple of the peak does the cluster break, and on which resource?
 
 One machine cannot say: it has no network, its roles share cores, and it cannot lose power. The smallest cluster that has carried this load is 85 machines ([separate-machines.md](separate-machines.md)).
+
+## Method
+
+`benchmarks/machines` ran `corvane-machines-short.yaml`, with default flags and 3 shards: 9 guards, 3 machines for the busiest gateways and 21 for 2,000 worker processes with 8 cores each; 31 for the other gateways and 20 for
+generators with 4; and a coordinator. They are virtual, their network is a user-space tunnel, and their processors differ by up to 1.5 times. *Steal* is CPU time that their host withheld.
+`a / b` is the added p50 / p99 in ms. All figures are measured unless stated.
+
+The job is open-loop and always takes 120 s, so its time is the latency that the layer adds to an assured request. A gateway times one request in 32, and the launcher joins those with the clients' records and
+with each machine's counters in steps of 250 ms. Clock offsets, from -16 to 44 ms, were probed before and after. Their error only moves time between the two client hops. A trace exists only for a
+completed request, so a collapse is worse than its traces.
+
+## First table
+
+`663c033e`, run 4 of the [list](#every-run), in the phase `peak`: 81,757 traces.
+
+| | Added p50 | p99 | CPU µs a request, all machines | How it was counted |
+|---|---|---|---|---|
+| Floorguard | 46 | 212 | 1,065 | The checker; `/proc/stat` |
+| The limit, measured | 47 | 171 | 763 | The bare chain on the same machines a minute later: the same arrivals and six round trips, and no other work |
+| The limit, computed | 14 | | 66 | Six idle round trips of 2.4 ms, with free syncs. CPU time: [roofline.md](roofline.md), which has no tunnel |
+
+The chain at a tenth of the load had 15 / 52, which confirms the computed limit. So Floorguard is at 1.0 / 1.2 times what these machines need to carry its packets, and 3.3 times what an idle network would need.
+
+**By hop**, in ms. The first three columns are the means of the requests near that rank, so they add up. The last two take one figure from each machine on that hop, and give the median machine, the 90th percentile and the last.
+
+| Hop | Typical | At p90 | Slowest 1% | Machines' p50: half, 90%, last | Machines' p99: half, 90%, last |
+|---|---|---|---|---|---|
+| The generator's lag | 0.5 | 1.6 | 19 | 0.3, 0.5, 1.7 | 2, 17, 101 |
+| Client to gateway | 2.7 | 6.0 | 93 | 1.5, 4.3, 5.4 | 36, 45, 257 |
+| In the gateway's socket | 1.3 | 1.9 | 9 | 0.8, 1.7, 2.4 | 4, 12, 78 |
+| Its round and flush | 1.2 | 1.9 | 4 | 0.2, 1.0, 1.2 | 6, 8, 31 |
+| To the leader and back, with the commit | 13.6 | 22.0 | 44 | 11.0, 14.4, 20.1 | 37, 53, 221 |
+| The leader's queue | 0 | 0 | 1 | 0, 0, 0 | 0, 0, 0 |
+| To the worker and back | 10.3 | 21.1 | 68 | 7.6, 11.7, 22.4 | 59, 85, 339 |
+| The worker's queue | 0 | 0.2 | 0 | 0, 0, 0 | 0, 0, 1 |
+| The outcome's round and flush | 1.4 | 2.2 | 3 | 0.6, 1.1, 1.5 | 6, 8, 32 |
+| The outcome's trip and commit | 11.4 | 15.9 | 17 | 10.5, 12.2, 12.9 | 34, 43, 100 |
+| Gateway to client | 4.1 | 9.7 | 112 | 2.3, 5.2, 5.9 | 63, 83, 131 |
+| **Total** | **46.5** | **82.6** | **369** | **40, 54, 76** | **167, 205, 847** |
+
+Each of the two trips to the leader contains these stages, from its histograms of batches (p50, p90, p99): inbox 0.6, 2.3, 6.0; proposals and archive 0.1, 0.2, 0.5; **decide** 0.3, 0.9, 1.9; encode 0.1, 0.2, 0.6;
+**commit** 3.1, 5.6, 8.0. So of the typical 46 ms, 1 is deciding, 6 are two commits, 6 are waits for rounds, and 33 are the network and the waits for a core at its ends.
+
+The machines were ready after 0.2 to 1.6 s. Half, 90% and all of the generators had their last response 0.6, 0.9 and 1.1 s after the load.
+
+**The machines' time**, in % of their cores. The tunnel is part of the first two columns.
+
+| Machines | Computing (user) | Sending (kernel, interrupts) | Disk | Stolen | Idle | The tunnel | Busy: half, 90%, last | Steal: half, 90%, last | Packets a request; the chain's |
+|---|---|---|---|---|---|---|---|---|---|
+| Generators | 6 | 31 | 0 | 13 | 50 | 27 | 35, 49, 55 | 7, 24, 48 | 3.7; 3.4 |
+| Gateways | 11 | 32 | 0 | 8 | 50 | 25 | 44, 47, 49 | 5, 18, 33 | 7.6; 7.4 |
+| Guards | 9 | 22 | 1 | 10 | 57 | 15 | 28, 45, 45 | 5, 30, 30 | 1.7; 1.4 |
+| Workers | 17 | 30 | 0 | 16 | 37 | 16 | 47, 53, 55 | 12, 33, 37 | 3.7; 2.8 |
+
+An idle machine waits for the next packet or, on a worker, for the simulated execution: no request queued for a slot. Some task waited for a core in 18 to 44% of the time, and for a disk in 2% on guards. The tunnel's one thread
+was 73% busy on the busiest gateway's machine.
+
+**Why the slowest 1% were slow.** Each has the first condition that held during it, on the machines of the hop in which it lost the most. The faster half shows how common that condition is anyway.
+
+| Condition | `peak`: of 818 | The faster half | `guard-faults`: of 824 | `node-loss`: of 541 |
+|---|---|---|---|---|
+| A fault began or ended within 1 s | 0 | 0 | 211 | 165 |
+| Waiting for others: a slot | 2 | 3% | 2 | 6 |
+| A slower machine, with 20% of steal or more: the client's | 510 | 7% | 101 | 59 |
+| The gateway's | 255 | 1% | 502 | 42 |
+| The worker's | 46 | 9% | 8 | 241 |
+| The leader's | 2 | 6% | 0 | 0 |
+| More work: 80% of the cores busy | 0 | 0 | 0 | 1 |
+| None | 3 | 73% | 0 | 27 |
+
+One ordinary gateway machine had 2% of the requests and 25% of the slowest. The three busiest gateways had 33% and 29%, so more work was no cause. Guard faults were none either: 27% of the faster half was as near to one.
+
+## Power loss
+
+Run 9, at 180,000 requests/s. The guards' unsynced writes were dropped, and their connections were not closed.
+
+| Loss | Result |
+|---|---|
+| The leader of shard 0, for 5 s | A new leader after 80 ms. No missed floor. The guard was ready 1.0 s after its start |
+| All nine guards, for 3 s | The guard that was read was ready after 1.1 s. Clients had the full rate again 5 s after the start |
+
+P2 to P6 held over 13.96M acknowledged decisions. The run is void as a whole: after the second loss, the generators lagged and ran out of descriptors. Only 95.3% were on time in the phase of the first loss, at 9 to 20% mean steal;
+83% of its slowest traces had steal on the client or the gateway.
+
+## Past the peak
+
+Run 8 raised the best-effort load in steps of 10 to 12 s.
+
+| Offered/s | Completed/s | Missed floors | On time | Added | What limited it |
+|---|---|---|---|---|---|
+| 180,000 | 180,000 | 0 | 99.96% | 42 / 128 | |
+| 270,000 | 253,000 | 0 | 99.88% | 64 / 173 | The workers' slots, with 84% useful work |
+| 360,000 | 260,000 | 0 | 98.1% | 75 / 770 | All of the slowest 1% had steal on their client's machine |
+| 540,000 | 267,000 | 0 | 95.0% | 78 / 2,128 | 92% had |
+| 900,000; void | 275,000 | 17 | 62% | 160 / 5,665 | Packets: the tunnel's thread was saturated on the busiest gateway's machine. Gateways retransmitted 808,000 segments |
+| 180,000 again, 4 to 14 s later | 179,000 | 192 | 98.3% | 50 / 11,848 | **One gateway machine did not recover** |
+
+The guards were never the limit: at most 52% busy, with 1 ms to decide. The machine that did not recover had 3% of steal. It carried 150,000 packets/s for 4,600 requests/s, half of those that it sent were
+retransmissions, and it accepted a connection for each request. Its latency kept more requests open than its gateways keep connections for, so they closed each one after its response, which kept the latency.
+
+## Every run
+
+| | Build and scenario | Result |
+|---|---|---|
+| 1 | `663c033e`, the machines as they came | **Collapsed.** One of the three busiest gateways had 58% steal, and never recovered from the step to the peak; later a second. 70 / 9,874, 3,707 missed floors, 56 silent tickets, and one cancellation billed without received content (not traced). The generators lagged |
+| 2, 3 | The bare chain | **Collapsed** in the same way, and ran out of descriptors: on a machine with 52% steal, and then on one of the busiest gateways. Its clients now have a limit of connections, and its gateways 128 workers instead of all |
+| 4 | `663c033e`, with the six machines of 44 to 54% steal replaced, and the busiest gateways on those with the least. So are runs 3 to 9 | **Failed** P7, with 97.7 to 99.99% on time by phase, and P1: 3 requests in the second in which four killed gateways returned. P2 to P6 held |
+| 5 | The bare chain, 20 s of the peak | 47 / 171; 36 / 105 at half of the load |
+| 6a | One shard, 20 s of the peak | 66 / 151, and only 124,000/s completed, with the leader's machine half idle. P7 failed |
+| 6b | No pacing in gateways and guards, 20 s | 54 / 232, with up to 52% steal on a guard. P7 failed |
+| 7 | `--routing direct`, 20 s | 50 / 168. P7 failed |
+| 8, 9 | The push and the power loss | Above |
+
+## Wrong guesses
+
+- **That relays double the latency at light load.** At a tenth of the load, run 4 had a p50 of 42 and run 7 had 19. But run 8, with relays, had 20. The guards' mean steal was 20% in run 4, and 4% in run 8.
+- **That moving assured requests off slow workers would shorten the tail much.** Leaving the 8 slowest of 21 worker machines out of the traces, with hindsight and at no cost to the others, lowers the p99 by 3, 12 and 14% in runs 4, 7 and 8. It was not built.
+- **That a gateway had 21 packets a request.** TCP's counters include the tunnel's own segments. The launcher now counts on the interface, and the segments in [separate-machines.md](separate-machines.md#cells) were counted with them, and so are probably 2.7 times too many.

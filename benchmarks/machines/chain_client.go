@@ -14,7 +14,12 @@ import (
 	"github.com/floorguard/floorguard/internal/tools/bench/workload"
 )
 
-const bytesPerPromptToken = 4
+const (
+	bytesPerPromptToken = 4
+	// maxChainConnections bounds one machine's connections to a gateway. Without it, a slow gateway gets a
+	// connection for each delayed request, and runs out of descriptors.
+	maxChainConnections = 384
+)
 
 // chainSample is one request of a tenant with a contract.
 type chainSample struct {
@@ -29,9 +34,12 @@ type chainConn struct {
 }
 
 // chainClient is one machine's open-loop load. It opens another connection whenever none is idle.
+// A request beyond maxChainConnections waits, which counts as added latency.
 type chainClient struct {
 	addresses []string // of the gateways
 	timeout   time.Duration
+	// semaphores has an element for each open request, by gateway.
+	semaphores []chan struct{}
 
 	mutex   sync.Mutex    // protects the fields below
 	idle    [][]chainConn // by gateway
@@ -46,6 +54,7 @@ func newChainClient(
 ) (*chainClient, error) {
 	c := &chainClient{addresses: addresses, timeout: timeout, idle: make([][]chainConn, len(addresses))}
 	for gateway := range addresses {
+		c.semaphores = append(c.semaphores, make(chan struct{}, maxChainConnections))
 		for range connectionCount {
 			conn, err := c.dialGateway(ctx, gateway)
 			if err != nil {
@@ -98,6 +107,8 @@ func (c *chainClient) offerLoad(
 }
 
 func (c *chainClient) sendRequest(ctx context.Context, request workload.Request, phase int, scheduled time.Time) error {
+	c.semaphores[request.Gateway] <- struct{}{}
+	defer func() { <-c.semaphores[request.Gateway] }()
 	conn, err := c.acquireConn(ctx, int(request.Gateway))
 	if err != nil {
 		return err

@@ -18,6 +18,8 @@ const (
 	// replicationInterval gives a follower about as many packets as a real one gets at 60,000 requests/s.
 	replicationInterval = 200 * time.Microsecond
 	maxConcurrentDials  = 16
+	// chainSubsetLength is about the count of workers that the scheduler gives an ordinary one of 64 gateways.
+	chainSubsetLength = 128
 	// replicationShard marks a message from a leader to a follower.
 	replicationShard = ^uint32(0)
 )
@@ -120,14 +122,14 @@ func startChainGateway(
 	if err != nil {
 		return err
 	}
-	// Gateways start with different workers, so that no accept queue overflows.
+	// Each gateway has a random subset of the workers.
 	workerAddresses = slices.Clone(workerAddresses)
 	rand.Shuffle(len(workerAddresses), func(a, b int) {
 		workerAddresses[a], workerAddresses[b] = workerAddresses[b], workerAddresses[a]
 	})
 	if g.workers, err = dialChainLinks(
 		ctx,
-		workerAddresses,
+		workerAddresses[:min(len(workerAddresses), chainSubsetLength)],
 		0,
 		func() chainHandler { return g.forwardToLeader },
 	); err != nil {

@@ -39,7 +39,7 @@ type machine struct {
 }
 
 func (m *machine) run(ctx context.Context) (err error) {
-	if m.usageReader, err = newUsageReader(); err != nil {
+	if m.usageReader, err = newUsageReader(m.host); err != nil {
 		return err
 	}
 	m.record = machineRecord{Host: m.host, Roles: m.formatRoles(), CoreCount: runtime.NumCPU(), SortTime: probeProcessor()}
@@ -149,7 +149,11 @@ func (m *machine) runNodes(ctx context.Context) (err error) {
 	if m.isResuming {
 		err = os.RemoveAll(m.getPath(runDirectory)) // A power loss may have left its files empty.
 	}
-	err = errors.Join(err, m.publishDirectory(started), m.downloadDirectory(ctx, m.coordinator, planDirectory, runDirectory))
+	err = errors.Join(
+		err,
+		m.publishDirectory(started),
+		m.downloadDirectory(ctx, m.coordinator, planDirectory, runDirectory),
+	)
 	part := slices.Index(m.listHosts(), m.host)
 	if err != nil || part < 0 {
 		return err

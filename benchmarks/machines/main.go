@@ -65,7 +65,12 @@ func main() {
 		time.Millisecond,
 		"with --bare-chain, the least time between a gateway's writes to a leader",
 	)
-	pflag.BoolVar(&o.isResuming, "resume", false, "restart a guard's machine in the middle of a run, as after a power loss")
+	pflag.BoolVar(
+		&o.isResuming,
+		"resume",
+		false,
+		"restart a guard's machine in the middle of a run, as after a power loss",
+	)
 	pflag.BoolVar(&o.isReporting, "report", false, "only write the tables again, from OUTPUT/RUN/"+measurementFileName)
 	pflag.Parse()
 	if err := runMachine(o); err != nil {

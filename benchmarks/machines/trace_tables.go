@@ -138,8 +138,19 @@ func (p *phaseTraces) buildHopTable() table {
 	addRow("added latency", firstGatewayHop, (*trace).getAddedLatency)
 	for _, name := range leaderStageNames {
 		histogram := p.phase.LeaderStages[name]
-		rows.addRow("in each trip: leader's "+name, fmt.Sprintf("mean %.1f", 1000*histogram.Sum/max(histogram.Count, 1)), "", "",
-			1000*histogram.EstimateQuantile(0.5), 1000*histogram.EstimateQuantile(0.9), 1000*histogram.EstimateQuantile(0.99), "", "")
+		rows.addRow(
+			"in each trip: leader's "+name,
+			fmt.Sprintf("mean %.1f", 1000*histogram.Sum/max(histogram.Count, 1)),
+			"",
+			"",
+			1000*histogram.EstimateQuantile(
+				0.5,
+			),
+			1000*histogram.EstimateQuantile(0.9),
+			1000*histogram.EstimateQuantile(0.99),
+			"",
+			"",
+		)
 	}
 	return rows
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"net"
 	"os"
 	"slices"
 	"time"
@@ -32,8 +33,9 @@ const (
 	cpuStallSeconds
 	ioStallSeconds
 	elapsedSeconds
-	receivedSegments
-	sentSegments
+	// These count on the interface of --host, because the counts of TCP include those of a tunnel over TCP.
+	receivedPackets
+	sentPackets
 	retransmittedSegments
 	droppedPackets
 	acceptedConnections
@@ -76,11 +78,16 @@ type usageReader struct {
 	filesystem       procfs.FS
 	self             procfs.Proc
 	outsideProcesses procfs.Procs
+	interfaceName    string
 	origin           time.Time
 }
 
 // newUsageReader must precede the start of the machine's nodes, which would otherwise count as outside programs.
-func newUsageReader() (*usageReader, error) {
+func newUsageReader(host string) (*usageReader, error) {
+	interfaceName, err := findInterface(host)
+	if err != nil {
+		return nil, err
+	}
 	filesystem, err := procfs.NewDefaultFS()
 	if err != nil {
 		return nil, err
@@ -91,7 +98,22 @@ func newUsageReader() (*usageReader, error) {
 		arguments, _ := process.CmdLine() // A kernel thread has none.
 		return len(arguments) == 0 || process.PID == os.Getpid()
 	})
-	return &usageReader{filesystem, self, processes, time.Now()}, errors.Join(selfErr, err)
+	return &usageReader{filesystem, self, processes, interfaceName, time.Now()}, errors.Join(selfErr, err)
+}
+
+// findInterface returns the name of the network interface that has an address of host, or "".
+func findInterface(host string) (string, error) {
+	hostAddresses, lookupErr := net.LookupIP(host)
+	interfaces, err := net.Interfaces()
+	for _, candidate := range interfaces {
+		addresses, _ := candidate.Addrs() // Without them it is no match.
+		for _, address := range addresses {
+			if network, isIP := address.(*net.IPNet); isIP && slices.ContainsFunc(hostAddresses, network.IP.Equal) {
+				return candidate.Name, nil
+			}
+		}
+	}
+	return "", errors.Join(lookupErr, err)
 }
 
 func (r *usageReader) readCounters() (usage, error) {
@@ -102,14 +124,15 @@ func (r *usageReader) readCounters() (usage, error) {
 	if err := errors.Join(statErr, snmpErr, netstatErr, devicesErr); err != nil {
 		return usage{}, err
 	}
-	cpu := stat.CPUTotal
+	cpu, device := stat.CPUTotal, devices[r.interfaceName]
 	counters := usage{
 		userSeconds: cpu.User + cpu.Nice, systemSeconds: cpu.System, interruptSeconds: cpu.IRQ + cpu.SoftIRQ,
 		ioWaitSeconds: cpu.Iowait, stealSeconds: cpu.Steal, idleSeconds: cpu.Idle,
-		elapsedSeconds:   time.Since(r.origin).Seconds(),
-		receivedSegments: *snmp.InSegs, sentSegments: *snmp.OutSegs, retransmittedSegments: *snmp.RetransSegs,
-		droppedPackets:      float64(devices.Total().RxDropped + devices.Total().TxDropped),
-		acceptedConnections: *snmp.PassiveOpens, listenOverflows: *netstat.ListenOverflows,
+		elapsedSeconds:  time.Since(r.origin).Seconds(),
+		receivedPackets: float64(device.RxPackets), sentPackets: float64(device.TxPackets),
+		retransmittedSegments: *snmp.RetransSegs,
+		droppedPackets:        float64(device.RxDropped + device.TxDropped),
+		acceptedConnections:   *snmp.PassiveOpens, listenOverflows: *netstat.ListenOverflows,
 	}
 	for index, resource := range map[counter]string{cpuStallSeconds: "cpu", ioStallSeconds: "io"} {
 		if pressure, err := r.filesystem.PSIStatsForResource(resource); err == nil { // A kernel may lack it.

@@ -75,7 +75,7 @@ func (s *measurement) groupByRoles() (roles []string, byRoles map[string][]*mach
 
 func (s *measurement) buildMachineTable() table {
 	rows := table{"machine\troles\tcores\tsort ms\tidle round trip ms\tbusy %\tsteal %\tworst second's steal %\t" +
-		"TCP segments/s in\tout\tretransmitted\tdropped\taccepted\tlisten overflows"}
+		"packets/s in\tout\tretransmitted\tdropped\taccepted\tlisten overflows"}
 	for _, record := range s.Machines {
 		var worstSteal float64
 		for second := range slices.Chunk(record.Usages, int(time.Second/usageInterval)) {
@@ -84,7 +84,7 @@ func (s *measurement) buildMachineTable() table {
 		sum := sumUsages(record.Usages)
 		rows.addRow(record.Host, record.Roles, record.CoreCount, record.SortTime, record.ClockProbes[0].MedianRoundTrip,
 			sum.getBusyPercent(), sum.getStealPercent(), worstSteal,
-			int(sum.getRate(receivedSegments)), int(sum.getRate(sentSegments)), int(sum[retransmittedSegments]),
+			int(sum.getRate(receivedPackets)), int(sum.getRate(sentPackets)), int(sum[retransmittedSegments]),
 			int(sum[droppedPackets]), int(sum[acceptedConnections]), int(sum[listenOverflows]))
 	}
 	return rows
@@ -101,28 +101,36 @@ func (s *measurement) buildStageTable() table {
 			packs = append(packs, record.PackTime)
 		}
 		format := func(duration time.Duration) string { return fmt.Sprintf("%.1f", duration.Seconds()) }
-		rows.addRow(role, len(starts), formatSpread(starts, format), formatSpread(drains, format), formatSpread(packs, format))
+		rows.addRow(
+			role,
+			len(starts),
+			formatSpread(starts, format),
+			formatSpread(drains, format),
+			formatSpread(packs, format),
+		)
 	}
 	return rows
 }
 
 // buildRoleTable divides the time of each role's cores, and gives its cost for a request of the scenario's rates.
 func (s *measurement) buildRoleTable() table {
-	rows := table{"roles\tphase\trequests/s\tuser %\tsystem %\tinterrupts %\tdisk %\tsteal %\tidle %\toutside programs %\t" +
-		"a task waits for a core %\tfor a disk %\tbusy %: half / 90% / last\tsteal %: half / 90% / last\t" +
-		"CPU µs/request\tsegments/request\tmost segments/s\tretransmitted\taccepted"}
+	rows := table{
+		"roles\tphase\trequests/s\tuser %\tsystem %\tinterrupts %\tdisk %\tsteal %\tidle %\toutside programs %\t" +
+			"a task waits for a core %\tfor a disk %\tbusy %: half / 90% / last\tsteal %: half / 90% / last\t" +
+			"CPU µs/request\tpackets/request\tmost packets/s\tretransmitted\taccepted",
+	}
 	roles, byRoles := s.groupByRoles()
 	for _, role := range roles {
 		for _, phase := range s.Phases {
 			var sum usage
 			var busyPercents, stealPercents []float64
-			var maxSegmentRate float64
+			var maxPacketRate float64
 			for _, record := range byRoles[role] {
 				used := record.getUsage(phase.Start, phase.End)
 				sum = sum.addScaled(used, 1)
 				busyPercents = append(busyPercents, used.getBusyPercent())
 				stealPercents = append(stealPercents, used.getStealPercent())
-				maxSegmentRate = max(maxSegmentRate, used.getRate(receivedSegments)+used.getRate(sentSegments))
+				maxPacketRate = max(maxPacketRate, used.getRate(receivedPackets)+used.getRate(sentPackets))
 			}
 			cells := []any{role, phase.Name, int(phase.RequestRate)}
 			for _, seconds := range sum[userSeconds : outsideSeconds+1] {
@@ -131,8 +139,8 @@ func (s *measurement) buildRoleTable() table {
 			requestCount := phase.RequestRate * (phase.End - phase.Start).Seconds()
 			rows.addRow(append(cells, 100*sum.getRate(cpuStallSeconds), 100*sum.getRate(ioStallSeconds),
 				formatSpread(busyPercents, formatWhole), formatSpread(stealPercents, formatWhole),
-				1e6*sum.getBusySeconds()/requestCount, (sum[receivedSegments]+sum[sentSegments])/requestCount,
-				int(maxSegmentRate), int(sum[retransmittedSegments]), int(sum[acceptedConnections]))...)
+				1e6*sum.getBusySeconds()/requestCount, (sum[receivedPackets]+sum[sentPackets])/requestCount,
+				int(maxPacketRate), int(sum[retransmittedSegments]), int(sum[acceptedConnections]))...)
 		}
 	}
 	return rows

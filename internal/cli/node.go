@@ -80,7 +80,7 @@ func addNodeFlags(command *cobra.Command, role pki.Role) *nodeFlags {
 		false,
 		"accept unauthenticated PUT /fault and PUT /partitions/ID on the operations address; for tests only",
 	)
-	flags.BoolVar(&node.enableProfiling, "enable-profiling", false, "serve /debug/pprof and a gateway's /debug/hops on --ops-listen")
+	flags.BoolVar(&node.enableProfiling, "enable-profiling", false, "serve /debug on the operations address")
 	return node
 }
 

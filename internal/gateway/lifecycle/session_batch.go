@@ -30,7 +30,12 @@ func (s *session) queueRelease(release protocol.Release) { enqueue(s, &s.pending
 
 func (s *session) queueCounts(counts protocol.Counts) { enqueue(s, &s.pending.counts, counts) }
 
-func (s *session) addTimedReport(timing *Timing) { s.timedReports = append(s.timedReports, timing) }
+func (s *session) addTimedReport(timing *Timing) {
+	s.timedReports = append(s.timedReports, timing)
+	if guard := s.shard.route.getGuard(); guard != nil {
+		timing.GuardAddress = guard.Address
+	}
+}
 
 func (s *session) hasSendableItems() bool {
 	p := &s.pending

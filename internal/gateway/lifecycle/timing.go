@@ -70,9 +70,6 @@ func (t *Timing) recordAttemptSent(now time.Duration) {
 func (t *Timing) recordResult(now time.Duration, s *session) {
 	if t != nil && t.resultAt == 0 {
 		t.resultAt = now
-		if guard := s.shard.route.getGuard(); guard != nil {
-			t.GuardAddress = guard.Address
-		}
 		s.addTimedReport(t)
 	}
 }
