@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/floorguard/floorguard/internal/storage/audit"
 )
 
 func init() { registerCommand(newReportCommand) }
@@ -32,17 +34,15 @@ A row is incomplete when a gateway's counts are missing: more may have been offe
 			return err
 		}
 		if *isSLA {
-			query.Interval = 24 * time.Hour
-		}
-		report, err := log.ComputeReport(command.Context(), *query)
-		if err != nil {
-			return err
-		}
-		if *isSLA {
-			months := report.SumMonths()
-			err = format.printResult(command.OutOrStdout(), months, months.GetTable())
+			var report *audit.SLAReport
+			if report, err = log.ComputeSLAReport(command.Context(), *query); err == nil {
+				err = format.printResult(command.OutOrStdout(), report, report.GetTable())
+			}
 		} else {
-			err = format.printResult(command.OutOrStdout(), report, report.GetTable(), report.GetTotalsTable())
+			var report *audit.Report
+			if report, err = log.ComputeReport(command.Context(), *query); err == nil {
+				err = format.printResult(command.OutOrStdout(), report, report.GetTable(), report.GetTotalsTable())
+			}
 		}
 		if err != nil || format.json { // Only JSON has the field "final".
 			return err

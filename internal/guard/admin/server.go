@@ -22,6 +22,7 @@ import (
 	"github.com/floorguard/floorguard/internal/net/ops"
 	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/audit"
 	"github.com/floorguard/floorguard/internal/storage/audit/remote"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/replication"
@@ -44,6 +45,7 @@ type server struct {
 	credentials               *pki.Credentials
 	peers                     caller
 	fullStatus, summaryStatus *sharedStatus
+	contracts                 *audit.TimelineCache
 	history                   *historyRecorder
 }
 
@@ -69,6 +71,7 @@ func Serve(ctx context.Context, address string, credentials *pki.Credentials, no
 	}
 	s := &server{
 		node:          node,
+		contracts:     audit.NewTimelineCache(node.GetDataDirectory()),
 		credentials:   credentials,
 		peers:         newCaller(credentials.GetClientConfig(pki.RoleGuard), &credentials.Revocations),
 		fullStatus:    newSharedStatus(),
@@ -144,8 +147,9 @@ func (s *server) buildRoutes() http.Handler {
 }
 
 func (s *server) getAuditConfig() remote.HandlerConfig {
-	return remote.HandlerConfig{DataDirectory: s.node.GetDataDirectory(), GetCatalog: s.node.GetCatalog,
-		Member: s.node.GetMemberID(), PeerTransport: s.peers.httpClient.Transport,
+	return remote.HandlerConfig{DataDirectory: s.node.GetDataDirectory(), Contracts: s.contracts,
+		GetCatalog: s.node.GetCatalog,
+		Member:     s.node.GetMemberID(), PeerTransport: s.peers.httpClient.Transport,
 		GetReplica: func(number uint32) remote.Replica {
 			if group := s.node.GetGroup(number); group != nil {
 				return group

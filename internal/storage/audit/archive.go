@@ -126,9 +126,10 @@ func Archive(ctx context.Context, dataDirectory, archiveDirectory string) (copie
 		}
 	}
 	err = archiveClusterID(dataDirectory, archiveDirectory)
-	for _, group := range groups[1:] {
+	contracts := NewTimelineCache(archiveDirectory)
+	for _, group := range groups {
 		if err == nil {
-			err = BuildSummaries(ctx, archiveDirectory, group, func(step func() error) error { return step() })
+			err = contracts.BuildSummaries(ctx, group, func(step func() error) error { return step() })
 		}
 	}
 	return copiedCount, err

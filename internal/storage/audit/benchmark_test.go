@@ -63,7 +63,7 @@ func BenchmarkBuildSummaries(b *testing.B) {
 	require.NoError(b, err)
 	for b.Loop() {
 		require.NoError(b, os.RemoveAll(filepath.Join(directory, "shard-0", "summaries")))
-		require.NoError(b, audit.BuildSummaries(b.Context(), directory, 1, runAtOnce))
+		require.NoError(b, audit.NewTimelineCache(directory).BuildSummaries(b.Context(), 1, runAtOnce))
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/float64(180*reader.GetLastIndex()), "ns/request")
 }
@@ -76,7 +76,7 @@ func BenchmarkQueries(b *testing.B) {
 	if _, err := os.Stat(filepath.Join(directory, "control")); err != nil {
 		writePeakLog(b, directory, *logDuration, false)
 	}
-	require.NoError(b, audit.BuildSummaries(b.Context(), directory, 1, runAtOnce))
+	require.NoError(b, audit.NewTimelineCache(directory).BuildSummaries(b.Context(), 1, runAtOnce))
 	oneSecond := audit.Query{
 		From: getTime(logDuration.Seconds() / 2).UTC(),
 		To:   getTime(logDuration.Seconds()/2 + 1).UTC(),

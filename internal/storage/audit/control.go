@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sort"
 
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -27,9 +26,10 @@ type controlHistory struct {
 	segments []Segment
 	catalog  *catalog.Catalog // after all segments
 	changes  []controlChange
-	// planChanges are the changes that replace the plans.
-	planChanges []controlChange
-	workerNames map[protocol.WorkerID]string // lost workers included
+	timeline *timeline
+	// keepsOnlyTimeline discards the changes other than restores, and all of the catalog but its plans and restore.
+	keepsOnlyTimeline bool
+	workerNames       map[protocol.WorkerID]string // lost workers included
 	// registrationTimes has the time of the first change with each ID of workerNames.
 	registrationTimes map[protocol.WorkerID]protocol.Time
 	// firstTime and lastTime are the lowest non-zero and the highest time of its entries.
@@ -40,6 +40,7 @@ type controlHistory struct {
 func newControlHistory() *controlHistory {
 	return &controlHistory{
 		catalog:           &catalog.Catalog{},
+		timeline:          newTimeline(),
 		workerNames:       map[protocol.WorkerID]string{},
 		registrationTimes: map[protocol.WorkerID]protocol.Time{},
 	}
@@ -56,15 +57,26 @@ func (h *controlHistory) getLastIndex() uint64 {
 func (h *controlHistory) extend(ctx context.Context, segments []Segment) error {
 	applied := h.getLastIndex()
 	unread := slices.DeleteFunc(slices.Clone(segments), func(segment Segment) bool { return segment.LastIndex <= applied })
+	followsGap, previousIndex := h.getOpenGap() != nil, applied
+	for index, segment := range unread {
+		if followsGap = followsGap || segment.FirstIndex > previousIndex+1; followsGap {
+			unread[index].Summaries = nil // A digest lacks the checkpoint that follows a gap.
+		}
+		previousIndex = segment.LastIndex
+	}
+	parallelism := getParallelism()
+	if h.keepsOnlyTimeline {
+		parallelism = 0 // A guard has other work.
+	}
 	readChanges := func(segment Segment) ([]controlChange, error) {
-		entries, err := segment.Read(ctx)
+		entries, err := readDigest(ctx, segment)
 		if err != nil {
 			return nil, err
 		}
 		return decodeChanges(entries, applied)
 	}
 	position, nextIndex := 0, applied+1
-	for changes, err := range mapOrdered(ctx, iterateSlice(unread), getParallelism(), readChanges) {
+	for changes, err := range mapOrdered(ctx, iterateSlice(unread), parallelism, readChanges) {
 		if err != nil {
 			return fmt.Errorf("control: %w", err)
 		}
@@ -80,7 +92,7 @@ func (h *controlHistory) extend(ctx context.Context, segments []Segment) error {
 			}
 		}
 	}
-	if len(segments) == 0 || len(h.changes) == 0 && len(h.gaps) > 0 {
+	if len(segments) == 0 || h.catalog.Version == 0 && len(h.changes) == 0 && len(h.gaps) > 0 {
 		return errors.New("the start of the control log is missing or lost: pass its --archive")
 	}
 	if len(h.changes) > 0 && h.changes[0].Time == 0 { // The first entry is equal on all replicas, so it has no time.
@@ -95,9 +107,21 @@ func (h *controlHistory) extend(ctx context.Context, segments []Segment) error {
 func (h *controlHistory) addChange(change controlChange) {
 	change.Checkpoint = catalog.CheckpointPart{}
 	h.firstTime, h.lastTime = cmp.Or(h.firstTime, change.Time), max(h.lastTime, change.Time)
-	h.changes, h.catalog = append(h.changes, change), h.catalog.Apply(change.Change)
-	if change.PlansVersion != 0 {
-		h.planChanges = append(h.planChanges, change)
+	h.timeline.lastTime = h.lastTime
+	h.timeline.addTenants(change.Time.Window(), change.Tenants)
+	if h.keepsOnlyTimeline {
+		change.Change = &catalog.Change{Version: change.Version, Time: change.Time, Restore: change.Restore,
+			PlansVersion: change.PlansVersion, Plans: change.Plans}
+	}
+	previousPlans := h.catalog.Plans
+	if change.isCheckpoint {
+		h.catalog = new(catalog.Catalog)
+	}
+	if h.catalog = h.catalog.Apply(change.Change); change.PlansVersion != 0 {
+		h.timeline.addPlans(change.Time.Window(), previousPlans, h.catalog.Plans)
+	}
+	if !h.keepsOnlyTimeline || change.Restore.Epoch != 0 {
+		h.changes = append(h.changes, change)
 	}
 	for _, worker := range change.Workers {
 		h.workerNames[worker.ID] = worker.Name
@@ -122,11 +146,7 @@ func decodeChanges(entries []wal.Entry, applied uint64) ([]controlChange, error)
 		for index := range change.Workers {
 			change.Workers[index].Predecessors = nil // Only gateways need them, and each registration repeats the list.
 		}
-		if position == len(entries)-1 || change.PlansVersion != 0 || change.Restore.Epoch != 0 ||
-			change.GatewayRegistryStart != 0 || change.Checkpoint.TotalBytes > 0 ||
-			len(change.Settings)+len(change.Members)+len(change.Shards)+len(change.Tenants)+
-				len(change.Models)+len(change.Keys)+len(change.Workers)+len(change.RemovedWorkers)+
-				len(change.Gateways)+len(change.ListedModels) > 0 {
+		if position == len(entries)-1 || change.Checkpoint.TotalBytes > 0 || modifiesEntity(change) {
 			changes, change = append(changes, controlChange{index: entry.Index, Change: change}), new(catalog.Change)
 		}
 	}
@@ -160,28 +180,11 @@ func (h *controlHistory) hasLossBetween(first, last protocol.Time) bool {
 	})
 }
 
-// findContract returns the contract in force in window, with the lowest reservation
-// that it had during the window.
-func (h *controlHistory) findContract(
-	tenant protocol.TenantID,
-	model protocol.ModelID,
-	window protocol.Window,
-) (result catalog.Contract, found bool) {
-	end := sort.Search(len(h.planChanges), func(index int) bool { return h.planChanges[index].Time.Window() > window })
-	for _, change := range slices.Backward(h.planChanges[:end]) {
-		contract := change.Plans.FindPlan(window).FindContract(tenant, model)
-		if contract == nil {
-			break
-		}
-		if !found {
-			result, found = *contract, true
-		}
-		result.SetReservedRate(min(result.GetReservedRate(), contract.GetReservedRate()))
-		if change.Time.Window() < window {
-			break
-		}
-	}
-	return result, found
+func modifiesEntity(change *catalog.Change) bool {
+	return change.PlansVersion != 0 || change.Restore.Epoch != 0 || change.GatewayRegistryStart != 0 ||
+		len(change.Settings)+len(change.Members)+len(change.Shards)+len(change.Tenants)+
+			len(change.Models)+len(change.Keys)+len(change.Workers)+len(change.RemovedWorkers)+
+			len(change.Gateways)+len(change.ListedModels) > 0
 }
 
 // getTenantName returns a name that no other tenant has. A deleted tenant whose name was reused is "NAME#ID".

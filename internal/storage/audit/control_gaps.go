@@ -6,6 +6,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/audit/coverage"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/wal"
 )
@@ -64,7 +65,8 @@ func (h *controlHistory) addChangeInGap(gap *controlGap, change controlChange) e
 		return fmt.Errorf("the checkpoint in entry %d: %w", change.index, err)
 	}
 	gap.mayHideRestore = gap.checkpoint.Restore.Epoch != h.catalog.Restore.Epoch
-	h.catalog = new(catalog.Catalog)
+	h.timeline.gaps = append(h.timeline.gaps,
+		coverage.Range{First: gap.startTime.Window() + 1, Last: gap.checkpoint.Time.Window()})
 	for _, next := range slices.Concat([]controlChange{gap.checkpoint}, gap.pending) {
 		h.addChange(next)
 	}

@@ -49,13 +49,21 @@ func (d Directories) ListSegments(ctx context.Context, group uint32) ([]Segment,
 	return d.ListSegmentsAfterGaps(ctx, group)
 }
 
-// ListOwnSegments is ListSegments for the guard that owns dataDirectory: reading a missing summary stores it.
-func ListOwnSegments(ctx context.Context, dataDirectory string, group uint32) ([]Segment, error) {
-	segments, err := Directories{dataDirectory}.ListSegments(ctx, group)
-	if len(segments) > 0 && group != protocol.ControlGroup {
-		segments[0].Summaries.(*summaryFiles).buildsMissing = true
+// ListOwnSegments is ListSegments for the guard whose data directory c follows: reading a missing summary stores it.
+func (c *TimelineCache) ListOwnSegments(ctx context.Context, group uint32) ([]Segment, error) {
+	segments, err := c.directories.ListSegments(ctx, group)
+	if files := findSummaryFiles(segments); files != nil {
+		files.buildsMissing, files.contracts = true, c
 	}
 	return segments, err
+}
+
+// findSummaryFiles returns those of a listing of directories, or nil.
+func findSummaryFiles(segments []Segment) (files *summaryFiles) {
+	if len(segments) > 0 {
+		files, _ = segments[0].Summaries.(*summaryFiles)
+	}
+	return files
 }
 
 // ListSegmentsAfterGaps returns the segments of group that follow its last missing range.
@@ -87,12 +95,12 @@ func (d Directories) listSegmentsWith(
 		segments = append(segments, newMemorySegment(EntryRange{FirstIndex: endIndex + 1, LastIndex: endIndex}))
 	}
 	segments[len(segments)-1].UncommittedCount = reader.UncommittedCount
-	if group == protocol.ControlGroup {
-		return d.appendControlTails(ctx, segments)
-	}
 	summaries := newSummaryFiles(reader, paths...)
 	for index := range segments {
 		segments[index].Summaries = summaries
+	}
+	if group == protocol.ControlGroup {
+		return d.appendControlTails(ctx, segments)
 	}
 	return segments, nil
 }
@@ -175,8 +183,9 @@ func (d Directories) Verify(ctx context.Context, group uint32) ([]Verification, 
 	if err == nil {
 		segments, err = d.ListSegments(ctx, group) // checks the group number and the control tail
 	}
-	if err == nil && group != protocol.ControlGroup {
-		err = segments[0].Summaries.(*summaryFiles).verify(ctx)
+	if files := findSummaryFiles(segments); err == nil && files != nil {
+		files.contracts = NewTimelineCache(d...)
+		err = files.verify(ctx)
 	}
 	if err != nil {
 		result.Error = err.Error()

@@ -237,18 +237,23 @@ func (s *scan) selectsCredit(credit *record.Credit, now protocol.Time) bool {
 		(s.requestID == "" || credit.Key == protocol.NewRequestKey(tenant, []byte(s.requestID)))
 }
 
-func (s *scan) setDecision(target *event, decision *record.Decision, gateway protocol.Incarnation) {
+func newRequest(decision *record.Decision, model protocol.ModelID) request {
 	attempt := &decision.Attempt
-	target.request = request{
+	return request{
 		arrival:      attempt.Arrival,
 		size:         attempt.Size,
 		tenant:       attempt.Tenant,
-		model:        s.getModel(attempt),
+		model:        model,
 		class:        decision.Class,
 		conforming:   decision.Conforming,
 		stream:       attempt.Stream,
 		outsideShare: decision.OutsideShare,
 	}
+}
+
+func (s *scan) setDecision(target *event, decision *record.Decision, gateway protocol.Incarnation) {
+	attempt := &decision.Attempt
+	target.request = newRequest(decision, s.getModel(attempt))
 	if decision.Cause != protocol.CodeNone {
 		target.kind, target.outcome.Cause = eventRefuse, decision.Cause
 	}

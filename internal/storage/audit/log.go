@@ -58,6 +58,8 @@ type Log struct {
 	needsOnlyLatestCatalog bool
 	// usesRollups lets a query include pruned entries that have a rollup.
 	usesRollups bool
+	// rollupContracts is the filter.contracts of its queries.
+	rollupContracts *timeline
 }
 
 // Open lists the history that sources hold. Earlier sources are preferred, and
@@ -124,6 +126,8 @@ type filter struct {
 	models    []protocol.ModelID // nil selects all
 	requestID string
 	after     cursor
+	// contracts, if set, makes rollups count the contracts too, and makes models select pools instead of adapters.
+	contracts *timeline
 }
 
 func (q Query) getBounds() (from, to protocol.Time) {
@@ -138,7 +142,7 @@ func (q Query) getBounds() (from, to protocol.Time) {
 }
 
 func (l *Log) resolveQuery(query Query) (filter, error) {
-	result := filter{requestID: query.RequestID}
+	result := filter{requestID: query.RequestID, contracts: l.rollupContracts}
 	result.from, result.to = query.getBounds()
 	if result.from > result.to {
 		return result, fmt.Errorf("--from %s is after --to %s", formatTime(result.from), formatTime(result.to))

@@ -8,41 +8,9 @@ import (
 	"sync"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/storage/audit/coverage"
 	"github.com/floorguard/floorguard/internal/storage/requestid"
 	"github.com/floorguard/floorguard/internal/storage/requestid/archive"
 )
-
-// moveOverlap bounds the distance from a move of a window that gateways count on the other shard:
-// their catalogs are up to a second old.
-const moveOverlap protocol.Window = 1
-
-// shardPeriod is a range of windows in which gateways send a tenant's counts to a shard.
-type shardPeriod struct {
-	shard protocol.ShardID
-	coverage.Range
-}
-
-// listShardPeriods returns each tenant's periods in order.
-func (h *controlHistory) listShardPeriods() map[protocol.TenantID][]shardPeriod {
-	periods := map[protocol.TenantID][]shardPeriod{}
-	for _, change := range h.changes {
-		for _, tenant := range change.Tenants {
-			earlier := periods[tenant.ID]
-			next := shardPeriod{tenant.Shard, coverage.Range{First: minTime.Window(), Last: maxTime.Window()}}
-			if len(earlier) > 0 {
-				previous := &earlier[len(earlier)-1]
-				if previous.shard == tenant.Shard {
-					continue
-				}
-				previous.Last = change.Time.Window() + moveOverlap
-				next.First = change.Time.Window() - moveOverlap
-			}
-			periods[tenant.ID] = append(earlier, next)
-		}
-	}
-	return periods
-}
 
 // temporaryArchive is a request ID archive in a directory that close removes.
 type temporaryArchive struct {
@@ -80,7 +48,6 @@ func (a *temporaryArchive) findEarlier(tickets []requestid.Entry) ([]requestid.E
 // The shards' replays call it concurrently, so their generations come in any order.
 type crossShardCheck struct {
 	*replayer
-	periods   map[protocol.TenantID][]shardPeriod
 	retention protocol.Window
 
 	seenMutex  sync.Mutex // protects the fields below
@@ -92,13 +59,14 @@ func newCrossShardCheck(shared *replayer) (*crossShardCheck, error) {
 	seen, err := openTemporaryArchive()
 	history := shared.log.control
 	return &crossShardCheck{
-		replayer: shared, periods: history.listShardPeriods(), retention: history.getCheckedRetention(), seen: seen,
+		replayer: shared, retention: history.getCheckedRetention(), seen: seen,
 	}, err
 }
 
 // isNearMove reports whether another shard can have a ticket within the retention of this one.
 func (c *crossShardCheck) isNearMove(ticket *requestid.Entry, shard protocol.ShardID) bool {
-	return slices.ContainsFunc(c.periods[ticket.Key.Tenant()], func(other shardPeriod) bool {
+	periods := c.log.control.timeline.listShardPeriods(ticket.Key.Tenant())
+	return slices.ContainsFunc(periods, func(other shardPeriod) bool {
 		return other.shard != shard && ticket.Window > other.First-c.retention && ticket.Window < other.Last+c.retention
 	})
 }

@@ -64,7 +64,9 @@ func pruneShard(
 		}
 	}
 	if err == nil { // A replica that has joined or was restored after a prune gets its rollup too.
-		err = savePrunedRollup(ctx, path, before, after, newSummaryFiles(archive, archivePath))
+		archived := newSummaryFiles(archive, archivePath)
+		archived.contracts = NewTimelineCache(archiveDirectory, dataDirectory)
+		err = savePrunedRollup(ctx, path, before, after, archived)
 	}
 	return removedCount, err
 }

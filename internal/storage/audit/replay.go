@@ -94,6 +94,9 @@ func (r *replayer) countSegment() {
 // earlier generations, and ScanUsage against the ledgers' bills. It keeps the request IDs
 // in a temporary directory. A broken invariant is in the result, not the error.
 func (l *Log) Replay(ctx context.Context) (_ *Replay, err error) {
+	if l, err = l.withoutDigests(ctx); err != nil {
+		return nil, err
+	}
 	selected, err := l.newScan(ctx, Query{}, 0)
 	if err != nil {
 		return nil, err

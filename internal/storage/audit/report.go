@@ -13,12 +13,6 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
-// maxReportRows bounds the memory of a report.
-const maxReportRows = 5_000_000
-
-// retainedWindowCount is the least age at which a report releases a window's admissions.
-const retainedWindowCount protocol.Window = 600
-
 // Counts are the requests of one contract in some windows.
 type Counts struct {
 	// Offered is Admitted + Refused + Shed. Refused was decided by the guard, Shed by a gateway alone.
@@ -106,40 +100,19 @@ type Report struct {
 	Contracts       []ContractReport `json:"contracts"` // by tenant and model
 }
 
-// windowKey has no padding, which makes it a faster map key.
-type windowKey struct {
-	window protocol.Window
-	tenant protocol.TenantID
-	model  uint32
-}
-
-// windowState is one contract's window, while its requests may still be counted.
-type windowState struct {
-	row      *ReportRow
-	contract catalog.Contract
-	floor    protocol.FloorCounts
-	// The conforming tickets that are counted as on time, within the slot share and beyond it.
-	withinShareOnTime, outsideShareOnTime uint64
-}
-
 type reportBuilder struct {
 	*scan
-	interval protocol.Window
-	// contracted has each tenant and model that ever had a contract.
-	contracted map[contractKey]bool
-	windows    map[windowKey]*windowState
-	rows       map[windowKey]*ReportRow
-	coverage   map[uint32]*coverage.Tracker // by group
+	sums     *contractSums
+	coverage map[uint32]*coverage.Tracker // by group
 	// inferredGaps has those of unregistered gateways, by group.
 	inferredGaps map[uint32][]coverage.Range
 	// lastIndexes has the index of the last scanned entry, by group.
 	lastIndexes []uint64
-	// releasedBelow is the window below which states were last released.
-	releasedBelow protocol.Window
+	// closedBelow is the window below which states were last closed.
+	closedBelow protocol.Window
 }
 
-// ComputeReport returns the counts of the selected contracts.
-func (l *Log) ComputeReport(ctx context.Context, query Query) (*Report, error) {
+func (l *Log) newReportBuilder(ctx context.Context, query Query) (*reportBuilder, error) {
 	interval := cmp.Or(query.Interval, time.Second)
 	if interval < 0 || interval%time.Second != 0 {
 		return nil, fmt.Errorf("--interval %s is not a positive, whole count of seconds", interval)
@@ -148,290 +121,86 @@ func (l *Log) ComputeReport(ctx context.Context, query Query) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	hasUnregisteredGateways := s.from.Window() <= l.control.getUnregisteredPeriod().Last
-	if hasUnregisteredGateways {
-		s.start -= coverage.MaxSilentWindows.Start() // A gateway that fell silent before the range affects it.
-	}
-	b := &reportBuilder{
+	return &reportBuilder{
 		scan:        s,
-		interval:    protocol.Window(interval / time.Second),
-		contracted:  l.control.listContracts(&s.filter),
-		windows:     map[windowKey]*windowState{},
-		rows:        map[windowKey]*ReportRow{},
+		sums:        newContractSums(&s.filter, l.control.timeline, protocol.Window(interval/time.Second)),
 		coverage:    map[uint32]*coverage.Tracker{},
 		lastIndexes: make([]uint64, len(l.shards)+1),
+	}, nil
+}
+
+// ComputeReport returns the counts of the selected contracts. It reads every entry of the range.
+func (l *Log) ComputeReport(ctx context.Context, query Query) (*Report, error) {
+	b, err := l.newReportBuilder(ctx, query)
+	if err != nil {
+		return nil, err
 	}
-	for _, shard := range s.shards {
+	b.sums.retainedUntil = b.to
+	hasUnregisteredGateways := l.control.hasUnregisteredGateways(b.from)
+	if hasUnregisteredGateways {
+		b.start -= coverage.MaxSilentWindows.Start() // A gateway that fell silent before the range affects it.
+	}
+	for _, shard := range b.shards {
 		b.coverage[shard.Group()] = coverage.NewTracker()
 	}
-	s.onEntry = func(next *entry) {
-		b.coverage[next.group].ObserveTime(next.header.Time, s.to)
+	b.onEntry = func(next *entry) {
+		b.coverage[next.group].ObserveTime(next.header.Time, b.to)
 		b.lastIndexes[next.group] = next.index
 	}
-	openCount, err := s.visitWindows(ctx, b.visitEvent, func(now protocol.Time) bool {
+	openCount, err := b.visitWindows(ctx, b.visitEvent, func(now protocol.Time) bool {
 		return b.finishChunk(now) && hasUnregisteredGateways
 	})
 	if err == nil && hasUnregisteredGateways {
 		err = b.inferGaps(ctx)
-	} else if err == nil && s.to < maxTime && openCount == 0 {
+	} else if err == nil && b.to < maxTime && openCount == 0 {
 		err = b.addLateCounts(ctx)
 	}
 	if err != nil {
 		return nil, err
 	}
-	b.addOpenTickets()
-	b.markIncomplete()
-	if b.isOverLimit() {
-		return nil, fmt.Errorf("the report has over %d rows: raise --interval or narrow the query", maxReportRows)
-	}
-	period, err := s.describePeriod(ctx, query, openCount)
-	return &Report{period, int64(b.interval), b.listContracts()}, err
-}
-
-func (h *controlHistory) listContracts(selected *filter) map[contractKey]bool {
-	keys := map[contractKey]bool{}
-	for _, change := range h.planChanges {
-		for _, plan := range change.Plans {
-			for _, contract := range plan.Contracts {
-				if selected.matches(contract.Tenant, contract.Model) {
-					keys[contractKey{contract.Tenant, contract.Model}] = true
-				}
+	for _, join := range b.joins {
+		if join != nil {
+			for ticket := range join.open.all() {
+				b.sums.addOpenTicket(ticket, join.lastTime)
 			}
 		}
 	}
-	return keys
+	return b.finishReport(ctx, query, openCount)
 }
 
-func (b *reportBuilder) isOverLimit() bool { return len(b.rows) > maxReportRows }
-
-// getWindow returns the state of a contract's window, or nil if it has no contract then.
-func (b *reportBuilder) getWindow(
-	tenant protocol.TenantID,
-	model protocol.ModelID,
-	window protocol.Window,
-) *windowState {
-	key := windowKey{window, tenant, uint32(model)}
-	state, found := b.windows[key]
-	if !found {
-		if contract, row := b.getRow(key); row != nil {
-			state = &windowState{row: row, contract: contract}
-		}
-		b.windows[key] = state
+func (b *reportBuilder) finishReport(ctx context.Context, query Query, openCount int64) (*Report, error) {
+	b.sums.closeWindows(func(windowKey) bool { return true })
+	b.markIncomplete()
+	if b.sums.isOverLimit() {
+		return nil, fmt.Errorf("the report has over %d rows: raise --interval or narrow the query", maxReportRows)
 	}
-	return state
-}
-
-// getRow returns the contract in force in key's window, and its row; or a nil row.
-func (b *reportBuilder) getRow(key windowKey) (contract catalog.Contract, row *ReportRow) {
-	model := protocol.ModelID(key.model)
-	if !b.contracted[contractKey{key.tenant, model}] || b.isOverLimit() {
-		return contract, nil
-	}
-	contract, found := b.log.control.findContract(key.tenant, model, key.window)
-	if !found {
-		return contract, nil
-	}
-	key.window -= key.window % b.interval
-	row = b.rows[key]
-	if row == nil {
-		row = &ReportRow{Window: key.window, FloorRPS: contract.FloorRPS, ReservedRPS: contract.ReservedRPS,
-			FloorTokens: contract.FloorTokens, ReservedTokens: contract.ReservedTokens}
-		b.rows[key] = row
-	}
-	row.FloorRPS = min(row.FloorRPS, contract.FloorRPS)
-	row.ReservedRPS = min(row.ReservedRPS, contract.ReservedRPS)
-	row.FloorTokens = min(row.FloorTokens, contract.FloorTokens)
-	row.ReservedTokens = min(row.ReservedTokens, contract.ReservedTokens)
-	return contract, row
+	period, err := b.describePeriod(ctx, query, openCount)
+	return &Report{period, int64(b.sums.interval), b.listContracts()}, err
 }
 
 func (b *reportBuilder) visitEvent(next *event, source *entry) {
-	if next.kind == eventAssign {
-		return
-	}
-	if next.kind == eventGateway {
-		b.coverage[source.group].ObserveGateway(protocol.Incarnation(next.id), source.header.Time.Window())
-		return
-	}
-	if next.kind == eventCounts {
+	switch now := source.header.Time; next.kind {
+	case eventGateway:
+		b.coverage[source.group].ObserveGateway(protocol.Incarnation(next.id), now.Window())
+	case eventCounts:
 		counts := next.detail.(*protocol.Counts)
 		b.coverage[source.group].AddCounts(protocol.Incarnation(next.id), counts)
-		b.addSheds(counts.Shed)
-		b.addLateResponses(counts.LateResponses)
-		return
-	}
-	state := b.getWindow(next.tenant, next.model, next.arrival.Window())
-	cause := next.outcome.Cause
-	switch {
-	case state == nil:
-	case next.kind == eventAdmit:
-		state.addOffered(1, state.contract.CountDecision(next.size, protocol.CodeNone, next.class))
-		state.row.Admitted++
+		b.sums.addGatewayCounts(source.group, counts, now)
+	case eventAdmit, eventRefuse:
+		b.sums.addDecision(&next.request, next.outcome.Cause, now)
+	case eventOutcome:
 		if next.class == protocol.Assured {
-			state.row.Assured++
-			state.row.Open++
+			b.sums.addOutcome(&next.request, &next.outcome, now)
 		}
-		if next.conforming {
-			state.row.Conforming++
-		}
-	case next.kind == eventRefuse && cause != protocol.CodeRequestIDConflict && cause != protocol.CodeRequestIDExpired:
-		state.addOffered(1, state.contract.CountDecision(next.size, cause, next.class))
-		state.row.Refused++
-	case next.kind == eventOutcome && next.class == protocol.Assured:
-		state.addOutcome(next, source.header.Time)
+	default:
 	}
 }
 
-func (b *reportBuilder) addSheds(sheds []protocol.Shed) {
-	for _, shed := range sheds {
-		if !b.containsWindow(shed.Window) {
-			continue
-		}
-		if shed.Model != 0 {
-			b.addShed(&shed, shed.Model)
-			continue
-		}
-		for _, model := range b.log.control.catalog.Models {
-			if b.contracted[contractKey{shed.Tenant, model.ID}] {
-				b.addShed(&shed, model.ID)
-			}
-		}
-	}
-}
-
-func (b *reportBuilder) addShed(shed *protocol.Shed, model protocol.ModelID) {
-	state := b.getWindow(shed.Tenant, model, shed.Window)
-	if state == nil {
-		return
-	}
-	offeredCount, floor := state.contract.CountShed(shed)
-	if shed.Window < b.releasedBelow { // The state no longer has the window's admissions.
-		floor = protocol.FloorCounts{Unconfirmed: floor.Eligible + floor.Unconfirmed}
-	}
-	state.addOffered(offeredCount, floor)
-	state.row.Shed += offeredCount
-	state.row.Unconfirmed += uint64(shed.Count) - offeredCount
-	state.row.Incomplete = state.row.Incomplete || shed.Model == 0 || shed.MayBeDuplicate || floor.Unconfirmed > 0
-}
-
-// addLateResponses moves tickets whose outcome it has counted from OnTime to Late.
-func (b *reportBuilder) addLateResponses(list []protocol.LateResponses) {
-	for _, late := range list {
-		if !b.containsWindow(late.Window) {
-			continue
-		}
-		state := b.getWindow(late.Tenant, late.Model, late.Window)
-		if state == nil {
-			continue
-		}
-		row, count, conformingCount := state.row, uint64(late.Count), uint64(0)
-		if late.Conforming {
-			conformingCount = count
-		}
-		lacksOutcomes := count > row.OnTime || conformingCount > row.ConformingOnTime // A restore can lose them.
-		if late.IsUnconfirmed || lacksOutcomes {
-			row.Incomplete = true
-			continue
-		}
-		row.OnTime -= count
-		row.Late += count
-		row.ConformingOnTime -= conformingCount
-		row.ConformingMissed += conformingCount
-		state.addLateShares(conformingCount)
-	}
-}
-
-// addLateShares adds to OutsideShareMissed the fewest of lateCount conforming tickets that were beyond the slot share.
-// A gateway does not know which were, so the row is incomplete if more can have been.
-func (w *windowState) addLateShares(lateCount uint64) {
-	if lateCount > w.withinShareOnTime+w.outsideShareOnTime { // The state was released after their outcomes.
-		w.row.Incomplete = w.row.Incomplete || w.row.OutsideShare > 0
-		return
-	}
-	withinCount := min(lateCount, w.withinShareOnTime)
-	outsideCount := lateCount - withinCount
-	w.row.Incomplete = w.row.Incomplete || min(lateCount, w.outsideShareOnTime) > outsideCount
-	w.row.OutsideShareMissed += outsideCount
-	w.withinShareOnTime -= withinCount
-	w.outsideShareOnTime -= outsideCount
-}
-
-func (w *windowState) addOffered(count uint64, added protocol.FloorCounts) {
-	previous, floorRPS := w.floor, w.contract.GetInFloorLimit()
-	w.floor.Add(added)
-	w.row.Offered += count
-	w.row.FloorMissed += w.floor.GetMissedCount(floorRPS) - previous.GetMissedCount(floorRPS)
-	w.row.FloorUnknown += w.floor.GetUnknownCount(floorRPS) - previous.GetUnknownCount(floorRPS)
-}
-
-func (w *windowState) addOutcome(next *event, now protocol.Time) {
-	timeliness := next.outcome.GetTimeliness(next.outcome.GetLatency(next.arrival, now), w.contract.Deadline)
-	w.row.Open--
-	w.row.Add(w.contract.CountTokens(next.size, &next.outcome))
-	switch timeliness {
-	case protocol.OnTime:
-		w.row.OnTime++
-		if next.conforming {
-			w.row.ConformingOnTime++
-			if w.isOutsideShare(&next.request) {
-				w.outsideShareOnTime++
-			} else {
-				w.withinShareOnTime++
-			}
-		}
-	case protocol.Late:
-		w.row.Late++
-	case protocol.Failed, protocol.Invalid:
-		w.row.Failed++
-	case protocol.Cancelled:
-		w.row.Cancelled++
-	}
-	if next.conforming {
-		w.addConforming(&next.request, timeliness.IsMiss())
-	}
-}
-
-func (w *windowState) isOutsideShare(ticket *request) bool {
-	// The scheduler also gives borrowed priority to a ticket that is assigned after its deadline.
-	return ticket.outsideShare ||
-		ticket.borrowedTime != 0 && ticket.borrowedTime.Sub(ticket.arrival) <= w.contract.Deadline
-}
-
-// addConforming is called once for each conforming ticket: at its outcome, or at the end of the log.
-func (w *windowState) addConforming(ticket *request, isMiss bool) {
-	isOutsideShare := w.isOutsideShare(ticket)
-	if isOutsideShare {
-		w.row.OutsideShare++
-	}
-	if isMiss {
-		w.row.ConformingMissed++
-		if isOutsideShare {
-			w.row.OutsideShareMissed++
-		}
-	}
-}
-
-// addOpenTickets counts the conforming tickets without an outcome.
-func (b *reportBuilder) addOpenTickets() {
-	for _, join := range b.joins {
-		if join == nil {
-			continue
-		}
-		for ticket := range join.open.all() {
-			if state := b.getWindow(ticket.tenant, ticket.model, ticket.arrival.Window()); state != nil && ticket.conforming {
-				mayHaveToken := ticket.stream && !ticket.isLateStream
-				state.addConforming(ticket, !mayHaveToken && join.lastTime.Sub(ticket.arrival) > state.contract.Deadline)
-			}
-		}
-	}
-}
-
-// finishChunk releases old window states, and reports whether counts of the range are still expected.
+// finishChunk closes old window states, and reports whether counts of the range are still expected.
 func (b *reportBuilder) finishChunk(now protocol.Time) bool {
-	limit := min(now, b.to).Window() - retainedWindowCount
-	if limit > b.releasedBelow+retainedWindowCount/2 {
-		maps.DeleteFunc(b.windows, func(key windowKey, _ *windowState) bool { return key.window < limit })
-		b.releasedBelow = limit
+	if limit := b.sums.getFirstRetainedWindow(now); limit > b.closedBelow+retainedWindowCount/2 {
+		b.sums.closeWindows(func(key windowKey) bool { return key.window < limit })
+		b.closedBelow = limit
 	}
 	for _, shard := range b.coverage {
 		if shard.AwaitsCounts() {
@@ -451,11 +220,13 @@ func (b *reportBuilder) markIncomplete() {
 		gaps[group] = coverage.MergeRanges(
 			append(shard.ListGaps(bounds, registrations), coverage.ClipRanges(b.inferredGaps[group], bounds)...))
 	}
-	periods := history.listShardPeriods()
-	for key := range b.contracted {
-		for _, period := range periods[key.tenant] {
+	for tenant, contracts := range history.timeline.contracts {
+		for _, period := range history.timeline.listShardPeriods(tenant) {
 			for _, gap := range gaps[period.shard.Group()] {
-				b.markWindows(key, max(gap.First, period.First), min(gap.Last, period.Last))
+				for _, contract := range contracts {
+					b.sums.markIncomplete(contractKey{tenant, contract.model},
+						max(gap.First, period.First), min(gap.Last, period.Last))
+				}
 			}
 		}
 	}
@@ -478,14 +249,6 @@ func (h *controlHistory) listGatewayRegistrations() []protocol.GatewayRegistrati
 	return slices.Collect(maps.Values(latest))
 }
 
-func (b *reportBuilder) markWindows(key contractKey, first, last protocol.Window) {
-	for window := first; window <= last; window++ {
-		if _, row := b.getRow(windowKey{window, key.tenant, uint32(key.model)}); row != nil {
-			row.Incomplete = true
-		}
-	}
-}
-
 func (b *reportBuilder) listContracts() []ContractReport {
 	history, rows := b.log.control, map[contractKey][]*ReportRow{}
 	for _, contract := range history.catalog.Plans.GetLatest().Contracts {
@@ -493,9 +256,8 @@ func (b *reportBuilder) listContracts() []ContractReport {
 			rows[contractKey{contract.Tenant, contract.Model}] = []*ReportRow{}
 		}
 	}
-	for key, row := range b.rows {
-		contract := contractKey{key.tenant, protocol.ModelID(key.model)}
-		rows[contract] = append(rows[contract], row)
+	for key, row := range b.sums.rows {
+		rows[key.getContractKey()] = append(rows[key.getContractKey()], row.close())
 	}
 	contracts := make([]ContractReport, 0, len(rows))
 	for key, windows := range rows {

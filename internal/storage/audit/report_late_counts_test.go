@@ -49,7 +49,7 @@ func TestReportWithAnEndEqualsTheRowsOfTheWholeReport(t *testing.T) {
 	}
 	directory := t.TempDir()
 	history.Write(t, directory, 20000)
-	require.NoError(t, audit.BuildSummaries(t.Context(), directory, 1, runAtOnce))
+	require.NoError(t, audit.NewTimelineCache(directory).BuildSummaries(t.Context(), 1, runAtOnce))
 	log := openDirectories(t, directory)
 	whole, err := log.ComputeReport(t.Context(), audit.Query{})
 	require.NoError(t, err)

@@ -29,6 +29,11 @@ func (h *controlHistory) getUnregisteredPeriod() coverage.Range {
 	return period
 }
 
+// hasUnregisteredGateways reports whether one may have run at from or later.
+func (h *controlHistory) hasUnregisteredGateways(from protocol.Time) bool {
+	return from.Window() <= h.getUnregisteredPeriod().Last
+}
+
 // inferGaps sets inferredGaps.
 func (b *reportBuilder) inferGaps(ctx context.Context) error {
 	b.inferredGaps = map[uint32][]coverage.Range{}
@@ -55,9 +60,8 @@ func (b *reportBuilder) addInferredGaps(shard protocol.ShardID, gaps ...coverage
 // gatewayRecords is the Gateway and Counts records of one segment.
 type gatewayRecords struct {
 	tracker *coverage.Tracker
-	// sheds and lateResponses are those of the report's range.
-	sheds         []protocol.Shed
-	lateResponses []protocol.LateResponses
+	// counts has the sheds and late responses of the report's range.
+	counts protocol.Counts
 }
 
 // completeCoverage adds the gateways that the scan has not shown to each selected shard's tracker.
@@ -183,8 +187,7 @@ func (b *reportBuilder) addUnscannedGateways(ctx context.Context, shard protocol
 		}
 		b.countReadSegment()
 		tracker.Merge(records.tracker)
-		b.addSheds(records.sheds)
-		b.addLateResponses(records.lateResponses)
+		b.sums.addGatewayCounts(group, &records.counts, maxTime)
 	}
 	if !tracker.LacksPredecessor(b.from.Window()) {
 		return nil
@@ -251,12 +254,12 @@ func (r *gatewayRecords) addEvent(next *event, now protocol.Window, selected *fi
 	r.tracker.AddCounts(protocol.Incarnation(next.id), counts)
 	for _, shed := range counts.Shed {
 		if selected.containsWindow(shed.Window) {
-			r.sheds = append(r.sheds, shed)
+			r.counts.Shed = append(r.counts.Shed, shed)
 		}
 	}
 	for _, late := range counts.LateResponses {
 		if selected.containsWindow(late.Window) {
-			r.lateResponses = append(r.lateResponses, late)
+			r.counts.LateResponses = append(r.counts.LateResponses, late)
 		}
 	}
 }

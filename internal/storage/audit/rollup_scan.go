@@ -6,6 +6,7 @@ import (
 	"iter"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/audit/coverage"
 )
 
 // A block is the segments whose FirstIndex is equal after a right shift. Blocks have rollups too, so that
@@ -34,11 +35,11 @@ func splitBlocks(segments []Segment, shift int) iter.Seq[[]Segment] {
 }
 
 // readRollup returns nil if the source of segment has no intact rollup of the range.
-func readRollup(ctx context.Context, segment Segment, firstIndex, lastIndex uint64) *rollup {
+func readRollup(ctx context.Context, segment Segment, firstIndex, lastIndex uint64, selected *filter) *rollup {
 	if segment.Summaries == nil {
 		return nil
 	}
-	return decodeRollup(segment.Summaries.ReadRollup(ctx, firstIndex, lastIndex), firstIndex, lastIndex)
+	return decodeRollup(segment.Summaries.ReadRollup(ctx, firstIndex, lastIndex), firstIndex, lastIndex, selected)
 }
 
 // rollupPart is a block with its rollup, or one segment without it.
@@ -52,15 +53,16 @@ func visitParts(
 	ctx context.Context,
 	segments []Segment,
 	shift int,
+	selected *filter,
 	acceptsBlock func(*rollup) bool,
 	visit func(rollupPart) bool,
 ) bool {
 	for block := range splitBlocks(segments, shift) {
 		part := rollupPart{segments: block}
 		if len(block) > 1 {
-			part.rollup = readRollup(ctx, block[0], block[0].FirstIndex, block[len(block)-1].LastIndex)
+			part.rollup = readRollup(ctx, block[0], block[0].FirstIndex, block[len(block)-1].LastIndex, selected)
 			if part.rollup == nil || !acceptsBlock(part.rollup) {
-				if !visitParts(ctx, block, shift-blockShiftStep, acceptsBlock, visit) {
+				if !visitParts(ctx, block, shift-blockShiftStep, selected, acceptsBlock, visit) {
 					return false
 				}
 				continue
@@ -87,12 +89,13 @@ func readParts(
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		parts := func(yield func(rollupPart, error) bool) {
-			visitParts(ctx, segments, maxBlockShift, acceptsBlock, func(part rollupPart) bool { return yield(part, nil) })
+			visitParts(ctx, segments, maxBlockShift, selected, acceptsBlock,
+				func(part rollupPart) bool { return yield(part, nil) })
 		}
 		completePart := func(part rollupPart) (rollupPart, error) {
 			segment := part.segments[0]
 			if part.rollup == nil {
-				part.rollup = readRollup(ctx, segment, segment.FirstIndex, segment.LastIndex)
+				part.rollup = readRollup(ctx, segment, segment.FirstIndex, segment.LastIndex, selected)
 			}
 			if part.rollup != nil && selected.canUseRollup(part.rollup) {
 				return part, nil
@@ -113,13 +116,13 @@ func readParts(
 	}
 }
 
-// selectPrunedRollup reports whether the rollup of the pruned entries of shard can replace them in a bill.
+// selectPrunedRollup reports whether the rollup of the pruned entries of shard can replace them.
 func (s *scan) selectPrunedRollup(ctx context.Context, shard protocol.ShardID) bool {
 	if !s.log.usesRollups {
 		return false
 	}
 	first := s.log.shards[shard][0]
-	pruned := readRollup(ctx, first, 1, first.FirstIndex-1)
+	pruned := readRollup(ctx, first, 1, first.FirstIndex-1, &s.filter)
 	if pruned == nil || !s.canUseRollup(pruned) {
 		return false
 	}
@@ -140,22 +143,15 @@ func (s *scan) sumRollups(ctx context.Context, byKey bool) (sums bills, openCoun
 				key.apiKey = 0
 			}
 			sums.getOrCreate(key.billKey).Merge(row.usage)
-			s.lastOutcomeTime = max(s.lastOutcomeTime, row.lastOutcomeTime)
-		}
-		firstArrival := maxTime
-		for _, ticket := range total.open {
-			firstArrival = min(firstArrival, ticket.window.Start())
-		}
-		if err := s.checkLostOutcomes(shard, firstArrival); err != nil {
-			return nil, 0, err
 		}
 		openCount += int64(len(total.open))
 	}
 	return sums, openCount, nil
 }
 
+// sumShard returns the selected part of the rollups of shard, and raises lastOutcomeTime.
 func (s *scan) sumShard(ctx context.Context, shard protocol.ShardID) (*rollup, error) {
-	segments, total := s.log.shards[shard], newRollup()
+	segments, total := s.log.shards[shard], newRollup(&s.filter)
 	if pruned := s.prunedRollups[shard]; pruned != nil {
 		total.appendRollup(pruned, &s.filter)
 	}
@@ -168,17 +164,31 @@ func (s *scan) sumShard(ctx context.Context, shard protocol.ShardID) (*rollup, e
 	if s.isSerial {
 		parallelism = 0 // mapOrdered then converts only the next part while the loop has one.
 	}
+	var laterWindowCount int64 // after the range, in which a gateway could deliver its counts
 	for part, err := range readParts(ctx, shard.Group(), segments[first:], &s.filter, s.canUseRollup, parallelism) {
 		if err != nil {
 			return nil, err
 		}
-		total.appendRollup(part.rollup, &s.filter)
+		if total.lastTime >= s.to {
+			laterWindowCount += part.rollup.activeWindowCount
+		}
+		if total.appendRollup(part.rollup, &s.filter); total.contracts != nil {
+			total.contracts.compact(total.lastTime)
+		}
 		total.earlierOutcomes = total.earlierOutcomes[:0] // Their tickets are not selected.
 		s.readCount += len(part.segments) - 1
 		s.countReadSegment()
-		if total.lastTime > s.to+decisionDelay && len(total.open) == 0 {
+		awaitsCounts := total.contracts != nil && laterWindowCount < int64(coverage.MaxDelayWindows)
+		if total.lastTime > s.to+decisionDelay && len(total.open) == 0 && !awaitsCounts {
 			break
 		}
 	}
-	return total, nil
+	for _, row := range total.rows {
+		s.lastOutcomeTime = max(s.lastOutcomeTime, row.lastOutcomeTime)
+	}
+	firstArrival := maxTime
+	for _, ticket := range total.open {
+		firstArrival = min(firstArrival, ticket.window.Start())
+	}
+	return total, s.checkLostOutcomes(shard, firstArrival)
 }

@@ -91,7 +91,7 @@ func writeSummarizedHistory(t *testing.T, random *rand.Rand) (directory string, 
 	directory = t.TempDir()
 	newRandomHistory(random).Write(t, directory, 2000)
 	for group := range uint32(2) {
-		require.NoError(t, audit.BuildSummaries(t.Context(), directory, group+1, runAtOnce))
+		require.NoError(t, audit.NewTimelineCache(directory).BuildSummaries(t.Context(), group+1, runAtOnce))
 	}
 	summaryPaths, err := filepath.Glob(filepath.Join(directory, "*", "summaries", "*"))
 	require.NoError(t, err)

@@ -1,8 +1,10 @@
 package audit
 
 import (
+	"context"
 	"slices"
 	"strconv"
+	"time"
 )
 
 // SLAReport is each contract's attainment in the UTC months of a range.
@@ -21,6 +23,46 @@ type SLARow struct {
 	// DeadlineAttainment is the share of the conforming tickets within the slot share that were not missed.
 	DeadlineAttainment *float64 `json:"deadline_attainment"`
 	Counts
+}
+
+// ComputeSLAReport returns the SumMonths of ComputeReport, from rollups. Unlike that, it gives the last windows of
+// a range no longer than any other for a gateway's counts, so a month's result does not depend on the range.
+func (l *Log) ComputeSLAReport(ctx context.Context, query Query) (*SLAReport, error) {
+	query.Interval = 24 * time.Hour
+	computeReport := l.sumContractRollups
+	if from, _ := query.getBounds(); l.control.hasUnregisteredGateways(from) {
+		computeReport = l.ComputeReport // It reads the records from which their gaps are inferred.
+	}
+	report, err := computeReport(ctx, query)
+	if err != nil {
+		return nil, err
+	}
+	return report.SumMonths(), nil
+}
+
+func (l *Log) sumContractRollups(ctx context.Context, query Query) (*Report, error) {
+	summed := *l
+	summed.usesRollups, summed.rollupContracts = true, l.control.timeline
+	b, err := summed.newReportBuilder(ctx, query)
+	if err != nil {
+		return nil, err
+	}
+	var openCount int64
+	for _, shard := range b.shards {
+		total, err := b.sumShard(ctx, shard)
+		if err != nil {
+			return nil, err
+		}
+		for id, ticket := range total.contracts.open {
+			ticket.isLateStream = total.contracts.lateStreams[id]
+			total.contracts.addOpenTicket(&ticket, total.lastTime)
+		}
+		b.sums.addSums(total.contracts.contractSums)
+		total.contracts.coverage.LastWindow = total.lastTime.Window()
+		b.coverage[shard.Group()] = total.contracts.coverage
+		openCount += int64(len(total.open))
+	}
+	return b.finishReport(ctx, query, openCount)
 }
 
 // SumMonths requires an interval that divides a day. It omits a month that is complete and has no request.

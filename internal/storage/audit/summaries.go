@@ -12,11 +12,13 @@ import (
 
 	"github.com/floorguard/floorguard/internal/base/atomicfile"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/record"
 	"github.com/floorguard/floorguard/internal/storage/wal"
 )
 
-// Summaries are the rollups and request filters of a shard's sealed segments. They are derived data: a reader
-// decodes the segments instead if one is missing or damaged. Methods are safe for concurrent use.
+// Summaries are the rollups and request filters of a shard's sealed segments, or the digests of the control group's.
+// They are derived data: a reader decodes the segments instead if one is missing or damaged.
+// Methods are safe for concurrent use.
 type Summaries interface {
 	// ReadRollup returns the encoded rollup of a segment, a block or the pruned entries; or nil.
 	ReadRollup(ctx context.Context, firstIndex, lastIndex uint64) []byte
@@ -41,6 +43,8 @@ type summaryFiles struct {
 	sealed []wal.Segment
 	// buildsMissing makes a read of one segment's summary store it if it is missing or damaged.
 	buildsMissing bool
+	// contracts is set for building and verifying.
+	contracts *TimelineCache
 }
 
 func newSummaryFiles(reader *wal.Reader, paths ...string) *summaryFiles {
@@ -80,7 +84,7 @@ func (f *summaryFiles) formatName(firstIndex, lastIndex uint64, suffix string) s
 }
 
 // ReadRollup implements Summaries.
-func (f *summaryFiles) ReadRollup(_ context.Context, firstIndex, lastIndex uint64) []byte {
+func (f *summaryFiles) ReadRollup(ctx context.Context, firstIndex, lastIndex uint64) []byte {
 	name := f.formatName(firstIndex, lastIndex, rollupSuffix)
 	for _, path := range f.paths {
 		if data, err := os.ReadFile(filepath.Join(path, name)); err == nil {
@@ -89,18 +93,18 @@ func (f *summaryFiles) ReadRollup(_ context.Context, firstIndex, lastIndex uint6
 			}
 		}
 	}
-	return f.buildOnRead(firstIndex, lastIndex)
+	return f.buildOnRead(ctx, firstIndex, lastIndex)
 }
 
 // MayContain implements Summaries.
-func (f *summaryFiles) MayContain(_ context.Context, firstIndex, lastIndex uint64, hashes []uint64) bool {
+func (f *summaryFiles) MayContain(ctx context.Context, firstIndex, lastIndex uint64, hashes []uint64) bool {
 	name := f.formatName(firstIndex, lastIndex, filterSuffix)
 	for _, path := range f.paths {
 		if mayContain, err := searchFilter(filepath.Join(path, name), hashes); err == nil {
 			return mayContain
 		}
 	}
-	if f.buildOnRead(firstIndex, lastIndex) == nil {
+	if f.buildOnRead(ctx, firstIndex, lastIndex) == nil {
 		return true
 	}
 	mayContain, _ := searchFilter(filepath.Join(f.paths[0], name), hashes) // It is true with an error.
@@ -108,35 +112,55 @@ func (f *summaryFiles) MayContain(_ context.Context, firstIndex, lastIndex uint6
 }
 
 // buildOnRead returns the encoded rollup of one segment, or nil.
-func (f *summaryFiles) buildOnRead(firstIndex, lastIndex uint64) []byte {
+func (f *summaryFiles) buildOnRead(ctx context.Context, firstIndex, lastIndex uint64) []byte {
 	segment := f.findSegment(lastIndex)
 	if !f.buildsMissing || segment == nil || segment.FirstIndex != firstIndex {
 		return nil
 	}
-	data, _ := f.buildSegment(segment) // The reader's own read reports a damaged segment, and needs no write.
+	data, _ := f.buildSegment(ctx, segment) // The reader's own read reports a damaged segment, and needs no write.
 	return data
 }
 
-func (f *summaryFiles) summarizeSegment(segment *wal.Segment) (*rollup, *filterBuilder, error) {
+// errControlLags postpones a rollup, which would otherwise lack contracts for as long as it is stored.
+var errControlLags = errors.New("the control log ends before the segment")
+
+func (f *summaryFiles) summarizeSegment(
+	segment *wal.Segment,
+	getTimeline func(end protocol.Time) *timeline,
+) (*rollup, *filterBuilder, error) {
 	entries, err := segment.Read()
 	if err != nil {
 		return nil, nil, err
 	}
+	var last record.Header
+	if len(entries) > 0 {
+		last, _ = new(record.Decoder).Begin(entries[len(entries)-1].Data) // computeRollup reports an error.
+	}
 	requests := new(filterBuilder)
-	result, err := computeRollup(f.group, entries, &selectAll, requests.addRecord)
+	result, err := computeRollup(f.group, entries, selectAll(getTimeline(last.Time)), requests.addRecord)
 	return result, requests, err
 }
 
-// buildSegment stores the summaries of segment. It returns the encoded rollup even if a write fails.
-func (f *summaryFiles) buildSegment(segment *wal.Segment) ([]byte, error) {
-	result, requests, err := f.summarizeSegment(segment)
+// buildSegment stores the summaries of segment. It returns the encoded rollup even if that is not stored.
+func (f *summaryFiles) buildSegment(ctx context.Context, segment *wal.Segment) ([]byte, error) {
+	first, last := segment.FirstIndex, segment.LastIndex
+	if f.group == protocol.ControlGroup {
+		digest, err := computeDigest(segment)
+		if err != nil {
+			return nil, err
+		}
+		return digest, f.writeFile(f.formatName(first, last, rollupSuffix), digest)
+	}
+	result, requests, err := f.summarizeSegment(segment,
+		func(end protocol.Time) *timeline { return f.contracts.getTimeline(ctx, end) })
 	if err != nil {
 		return nil, err
 	}
-	first, last := segment.FirstIndex, segment.LastIndex
 	data := result.encode(first, last)
 	if err := f.writeFile(f.formatName(first, last, filterSuffix), requests.encode()); err != nil {
 		return data, err
+	} else if !result.contracts.timeline.reaches(result.lastTime) {
+		return data, errControlLags
 	}
 	return data, f.writeFile(f.formatName(first, last, rollupSuffix), data)
 }
@@ -166,15 +190,35 @@ func parseSummaryName(name string) (firstIndex, lastIndex uint64, err error) {
 	return firstIndex, lastIndex, err
 }
 
-// appendSegments extends total by the rollups of segments.
+// appendSegments extends total, whose filter is selectAll, by the rollups of segments.
 func appendSegments(ctx context.Context, total *rollup, group uint32, segments []Segment) error {
-	for part, err := range readParts(ctx, group, segments, &selectAll, selectAll.canUseRollup, getParallelism()) {
+	selected := total.contracts.selected
+	for part, err := range readParts(ctx, group, segments, selected, selected.canUseRollup, getParallelism()) {
 		if err != nil {
 			return err
 		}
-		total.appendRollup(part.rollup, &selectAll)
+		total.appendRollup(part.rollup, selected)
+		total.contracts.compact(total.lastTime)
 	}
 	return nil
+}
+
+// buildBlock stores the rollup of a block whose segments have theirs.
+func (f *summaryFiles) buildBlock(ctx context.Context, name string, block []Segment) error {
+	last := block[len(block)-1]
+	end, err := readEndTime(ctx, block)
+	if err != nil {
+		return err
+	}
+	contracts := f.contracts.getTimeline(ctx, end)
+	if !contracts.reaches(end) {
+		return errControlLags
+	}
+	total := newRollup(selectAll(contracts))
+	if err := appendSegments(ctx, total, f.group, block); err != nil {
+		return err
+	}
+	return f.writeFile(name, total.encode(block[0].FirstIndex, last.LastIndex))
 }
 
 // buildMissing stores the missing summaries of segments and of complete blocks. It passes each step to runStep.
@@ -188,21 +232,20 @@ func (f *summaryFiles) buildMissing(ctx context.Context, runStep func(step func(
 		for block := range splitBlocks(segments, shift) {
 			first, last := block[0].FirstIndex, block[len(block)-1].LastIndex
 			name := f.formatName(first, last, rollupSuffix)
-			if names[name] || first>>shift == (last+1)>>shift {
+			if names[name] || first>>shift == (last+1)>>shift || len(block) > 1 && f.group == protocol.ControlGroup {
 				continue
 			}
 			names[name] = true
 			err := runStep(func() error {
 				if len(block) == 1 {
-					_, err := f.buildSegment(f.findSegment(last))
+					_, err := f.buildSegment(ctx, f.findSegment(last))
 					return err
 				}
-				total := newRollup()
-				if err := appendSegments(ctx, total, f.group, block); err != nil {
-					return err
-				}
-				return f.writeFile(name, total.encode(first, last))
+				return f.buildBlock(ctx, name, block)
 			})
+			if errors.Is(err, errControlLags) { // So it does for the later ones.
+				break
+			}
 			// A damaged segment must not block the later ones. Its readers and Verify report it.
 			if err = errors.Join(err, ctx.Err()); err != nil && !errors.Is(err, wal.ErrCorrupt) {
 				return err
@@ -212,10 +255,10 @@ func (f *summaryFiles) buildMissing(ctx context.Context, runStep func(step func(
 	return nil
 }
 
-// BuildSummaries stores the missing summaries of a shard in a data directory or an archive.
+// BuildSummaries stores the missing summaries of a group in the data directory or the archive that c follows.
 // It passes the work on each file to runStep, which can limit its rate.
-func BuildSummaries(ctx context.Context, directory string, group uint32, runStep func(step func() error) error) error {
-	path := filepath.Join(directory, protocol.GetGroupName(group))
+func (c *TimelineCache) BuildSummaries(ctx context.Context, group uint32, runStep func(step func() error) error) error {
+	path := filepath.Join(c.directories[0], protocol.GetGroupName(group))
 	var reader *wal.Reader
 	if err := runStep(func() (err error) {
 		reader, err = wal.OpenSealedReader(path)
@@ -223,7 +266,9 @@ func BuildSummaries(ctx context.Context, directory string, group uint32, runStep
 	}); err != nil {
 		return err
 	}
-	return newSummaryFiles(reader, path).buildMissing(ctx, runStep)
+	files := newSummaryFiles(reader, path)
+	files.contracts = c
+	return files.buildMissing(ctx, runStep)
 }
 
 // savePrunedRollup replaces the summaries of the entries that a replica at path has pruned with one rollup of all
@@ -235,9 +280,13 @@ func savePrunedRollup(ctx context.Context, path string, before, after *wal.Reade
 		return err
 	}
 	firstIndex := before.Start.Index + 1
-	total := decodeRollup(newSummaryFiles(before, path).ReadRollup(ctx, 1, firstIndex-1), 1, firstIndex-1)
-	if total == nil {
-		total, firstIndex = newRollup(), 1
+	selected := selectAll(archive.contracts.getTimeline(ctx, maxTime))
+	total := newRollup(selected)
+	data := newSummaryFiles(before, path).ReadRollup(ctx, 1, firstIndex-1)
+	if previous := decodeRollup(data, 1, firstIndex-1, selected); previous != nil {
+		total.appendRollup(previous, selected)
+	} else {
+		firstIndex = 1
 	}
 	name, segments := files.formatName(1, after.Start.Index, rollupSuffix), archive.listSegments()
 	segments = segments[findSegment(segments, firstIndex):findSegment(segments, after.Start.Index+1)]
@@ -261,8 +310,15 @@ func savePrunedRollup(ctx context.Context, path string, before, after *wal.Reade
 	return nil
 }
 
+// compactionInterval is the count of segments after which verify compacts a long range, whose states are many.
+const compactionInterval = 64
+
 // verify recomputes the summaries whose segments are all listed, and fails if an intact file has other content.
 func (f *summaryFiles) verify(ctx context.Context) error {
+	if f.group == protocol.ControlGroup {
+		return f.verifyDigests(ctx)
+	}
+	selected := selectAll(f.contracts.getTimeline(ctx, maxTime))
 	lastIndexes := map[uint64][]uint64{} // of the stored ranges, by first index
 	for _, path := range f.paths {
 		names, err := (&summaryFiles{paths: []string{path}}).listNames()
@@ -279,26 +335,27 @@ func (f *summaryFiles) verify(ctx context.Context) error {
 	for position := range f.sealed {
 		segment := &f.sealed[position]
 		for _, last := range lastIndexes[segment.FirstIndex] {
-			totals[[2]uint64{segment.FirstIndex, last}] = newRollup()
+			totals[[2]uint64{segment.FirstIndex, last}] = newRollup(selected)
 		}
 		if len(totals) == 0 {
 			continue
 		}
-		result, requests, err := f.summarizeSegment(segment)
+		result, requests, err := f.summarizeSegment(segment, func(protocol.Time) *timeline { return selected.contracts })
 		if errors.Is(err, fs.ErrNotExist) { // It was pruned meanwhile.
 			clear(totals)
 			continue
 		} else if err = errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}
-		err = f.compareFile(f.formatName(segment.FirstIndex, segment.LastIndex, filterSuffix), requests.encode(),
-			isFilterIntact)
+		err = f.compareFile(f.formatName(segment.FirstIndex, segment.LastIndex, filterSuffix),
+			func(data []byte) bool { return !bytes.Equal(data, requests.encode()) && isFilterIntact(data) })
 		for bounds, total := range totals {
-			total.appendRollup(result, &selectAll)
+			total.appendRollup(result, selected)
 			if first, last := bounds[0], bounds[1]; last <= segment.LastIndex {
 				delete(totals, bounds)
-				err = errors.Join(err, f.compareFile(f.formatName(first, last, rollupSuffix), total.encode(first, last),
-					func(data []byte) bool { return decodeRollup(data, first, last) != nil }))
+				err = errors.Join(err, f.compareRollup(total, first, last))
+			} else if position%compactionInterval == 0 {
+				total.contracts.compact(total.lastTime)
 			}
 		}
 		if err != nil {
@@ -308,11 +365,34 @@ func (f *summaryFiles) verify(ctx context.Context) error {
 	return nil
 }
 
-// compareFile ignores a file that is missing or not intact, as readers do.
-func (f *summaryFiles) compareFile(name string, expected []byte, isIntact func([]byte) bool) error {
+// compareRollup compares the contracts' counts only if both computations had the same contracts: a lost range of the
+// control log or a restore may have changed them.
+func (f *summaryFiles) compareRollup(expected *rollup, firstIndex, lastIndex uint64) error {
+	content, err := DecodeEntryRange(expected.encode(firstIndex, lastIndex))
+	if err != nil {
+		return err
+	}
+	contracts := expected.contracts
+	isKnown := contracts.unknown == protocol.WindowSpan{} && contracts.timeline.reaches(expected.lastTime) &&
+		!f.contracts.hasLossBetween(min(contracts.firstTime, expected.firstCountedWindow.Start()), expected.lastTime)
+	return f.compareFile(f.formatName(firstIndex, lastIndex, rollupSuffix), func(data []byte) bool {
+		decoded := decodeRollup(data, firstIndex, lastIndex, contracts.selected)
+		if decoded == nil {
+			return false
+		}
+		stored, _ := DecodeEntryRange(data) // decodeRollup has checked it.
+		return !bytes.Equal(stored.Entries[0].Data, content.Entries[0].Data) ||
+			isKnown && decoded.contracts.unknown == protocol.WindowSpan{} &&
+				!bytes.Equal(stored.Entries[1].Data, content.Entries[1].Data)
+	})
+}
+
+// compareFile fails if isWrong holds for a copy of a file. That must be false for a file that is not intact, which
+// readers ignore.
+func (f *summaryFiles) compareFile(name string, isWrong func([]byte) bool) error {
 	for _, path := range f.paths {
 		path = filepath.Join(path, name)
-		if data, err := os.ReadFile(path); err == nil && !bytes.Equal(data, expected) && isIntact(data) {
+		if data, err := os.ReadFile(path); err == nil && isWrong(data) {
 			return fmt.Errorf("%s differs from the summary of its segments: delete it", path)
 		}
 	}

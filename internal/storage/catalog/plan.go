@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 	"sort"
@@ -227,4 +228,29 @@ func (c *Catalog) ListContracts() []Contract {
 	contracts := slices.Concat(c.Plans.GetLatest().Contracts, c.FutureContracts)
 	slices.SortFunc(contracts, CompareContracts)
 	return contracts
+}
+
+// Changes yields, in order, each contract that differs from that of previous, as it was and as it is. One is nil if
+// the contract is in only one plan.
+func (p *Plan) Changes(previous *Plan) iter.Seq2[*Contract, *Contract] {
+	return func(yield func(before, after *Contract) bool) {
+		earlier, later := previous.Contracts, p.Contracts
+		for !IsSameList(earlier, later) {
+			var before, after *Contract
+			switch {
+			case len(earlier) > 0 && len(later) > 0 && earlier[0] == later[0]:
+				earlier, later = earlier[1:], later[1:]
+				continue
+			case len(later) == 0 || len(earlier) > 0 && CompareContracts(earlier[0], later[0]) < 0:
+				before, earlier = &earlier[0], earlier[1:]
+			case len(earlier) == 0 || CompareContracts(earlier[0], later[0]) > 0:
+				after, later = &later[0], later[1:]
+			default:
+				before, after, earlier, later = &earlier[0], &later[0], earlier[1:], later[1:]
+			}
+			if !yield(before, after) {
+				return
+			}
+		}
+	}
 }

@@ -33,7 +33,9 @@ const Deadline = 300 * time.Millisecond
 type History struct {
 	Catalog *catalog.Catalog
 	Shards  []*Shard
-	control [][]byte
+	// ControlSegmentBytes is the size of the control log's sealed segments, or 0 for none.
+	ControlSegmentBytes int
+	control             [][]byte
 }
 
 // Shard is one shard's log under construction, with the ledger that it yields.
@@ -150,7 +152,8 @@ func (s *Shard) endEntry() { s.Entries = append(s.Entries, slices.Clone(s.encode
 
 // Write creates a guard's data directory, with sealed segments of about segmentBytes and an unsealed tail.
 func (h *History) Write(t testing.TB, directory string, segmentBytes int) {
-	writeGroup(t, filepath.Join(directory, "control"), protocol.ControlGroup, h.control, math.MaxInt)
+	writeGroup(t, filepath.Join(directory, "control"), protocol.ControlGroup, h.control,
+		cmp.Or(h.ControlSegmentBytes, math.MaxInt))
 	for index, shard := range h.Shards {
 		writeGroup(
 			t,

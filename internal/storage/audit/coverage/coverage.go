@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
@@ -164,5 +165,28 @@ func (c *Tracker) Prune(first protocol.Window) {
 	c.uncounted = slices.DeleteFunc(c.uncounted, func(gap Range) bool { return gap.Last < first })
 	maps.DeleteFunc(c.gateways, func(_ protocol.Incarnation, state *gatewayState) bool {
 		return max(state.lastSeen, state.counted.Last) < first
+	})
+}
+
+// Code implements codec.Codable, for what Merge copies. Equal trackers have equal encodings.
+func (c *Tracker) Code(coder *codec.Coder) {
+	var states []gatewayState
+	for _, id := range slices.Sorted(maps.Keys(c.gateways)) {
+		states = append(states, *c.gateways[id])
+	}
+	codec.SliceFunc(coder, &states, func(coder *codec.Coder, state *gatewayState) {
+		codec.Fixed64(coder, &state.id)
+		codec.Int(coder, &state.lastSeen)
+		codec.Delta(coder, &state.counted.First, state.lastSeen)
+		codec.Delta(coder, &state.counted.Last, state.lastSeen)
+		codec.Int(coder, &state.uncounted.First)
+		codec.Int(coder, &state.uncounted.Last)
+		if codec.Flags(coder, &state.final); coder.IsDecoding() {
+			c.gateways[state.id] = state
+		}
+	})
+	codec.SliceFunc(coder, &c.uncounted, func(coder *codec.Coder, gap *Range) {
+		codec.Int(coder, &gap.First)
+		codec.Delta(coder, &gap.Last, gap.First)
 	})
 }

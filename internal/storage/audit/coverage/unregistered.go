@@ -14,14 +14,14 @@ import (
 // MaxSilentWindows is how long such a gateway is presumed to run after its last record, if it has no successor.
 const MaxSilentWindows protocol.Window = 300
 
-// Merge takes over the gateways of other, which followed an adjacent part of the log, earlier or later.
+// Merge copies the gateways of other, which followed an adjacent part of the log, earlier or later.
 func (c *Tracker) Merge(other *Tracker) {
 	c.uncounted = append(c.uncounted, other.uncounted...)
 	for id, added := range other.gateways {
 		state := c.gateways[id]
 		switch {
 		case state == nil:
-			c.gateways[id] = added
+			c.gateways[id] = new(*added)
 			continue
 		case !state.counted.isEmpty() && !added.counted.isEmpty():
 			state.counted = Range{min(state.counted.First, added.counted.First), max(state.counted.Last, added.counted.Last)}

@@ -43,7 +43,9 @@ type Replica interface {
 // HandlerConfig connects a handler to its guard.
 type HandlerConfig struct {
 	DataDirectory string
-	Member        protocol.MemberID
+	// Contracts follows DataDirectory.
+	Contracts *audit.TimelineCache
+	Member    protocol.MemberID
 	// GetReplica returns a nil interface for a group that the guard does not host.
 	GetReplica func(group uint32) Replica
 	GetCatalog func() *catalog.Catalog
@@ -189,7 +191,7 @@ func (h *handler) refreshListing(ctx context.Context, group uint32, through uint
 		return nil, err
 	}
 	defer h.reads.Release(1)
-	segments, err := audit.ListOwnSegments(ctx, h.DataDirectory, group)
+	segments, err := h.Contracts.ListOwnSegments(ctx, group)
 	if err != nil {
 		return nil, err
 	}

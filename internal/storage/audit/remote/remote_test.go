@@ -59,6 +59,7 @@ func newGuard(t *testing.T, directory string, isLeader bool, members ...catalog.
 	return remote.NewHandler(
 		remote.HandlerConfig{
 			DataDirectory: directory,
+			Contracts:     audit.NewTimelineCache(directory),
 			GetCatalog:    func() *catalog.Catalog { return &catalog.Catalog{Members: members} },
 			GetReplica: func(group uint32) remote.Replica {
 				segments, _ := audit.Directories{directory}.ListSegments(t.Context(), group)

@@ -23,28 +23,33 @@ const (
 	followerIdleRatio, leaderIdleRatio = 4, 49
 )
 
-// RunSummaryBuilder stores the summaries of the sealed segments of the hosted shards until ctx is cancelled.
+// RunSummaryBuilder stores the summaries of the sealed segments of the hosted groups until ctx is cancelled.
 func RunSummaryBuilder(ctx context.Context, config HandlerConfig) {
 	var builders sync.WaitGroup
 	defer builders.Wait()
+	builders.Go(func() {
+		if wait.Sleep(ctx, summaryInterval) {
+			runGroupBuilder(ctx, config, protocol.ControlGroup)
+		}
+	})
 	// Each shard has its own builder, so that a leader's backlog delays no other.
 	for shardCount := 0; wait.Sleep(ctx, summaryInterval); {
 		for ; shardCount < len(config.GetCatalog().Shards); shardCount++ {
 			group := protocol.ShardID(shardCount).Group()
-			builders.Go(func() { runShardBuilder(ctx, config, group) })
+			builders.Go(func() { runGroupBuilder(ctx, config, group) })
 		}
 	}
 }
 
-func runShardBuilder(ctx context.Context, config HandlerConfig, group uint32) {
+func runGroupBuilder(ctx context.Context, config HandlerConfig, group uint32) {
 	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, summaryInterval) {
 		replica := config.GetReplica(group)
 		if replica == nil || replica.GetStatus().Recovering {
 			continue
 		}
-		err := audit.BuildSummaries(ctx, config.DataDirectory, group, func(step func() error) error {
+		err := config.Contracts.BuildSummaries(ctx, group, func(step func() error) error {
 			if config.GetReplica(group) != replica {
-				return errors.New("the guard no longer hosts the shard")
+				return errors.New("the guard no longer hosts the group")
 			}
 			start := time.Now()
 			err := step()
