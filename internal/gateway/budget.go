@@ -22,8 +22,7 @@ type view struct {
 	catalog *catalog.Catalog
 	// accounts has one element for each tenant.
 	accounts catalog.List[tenantAccount]
-	// contractAccounts are those with bounds from the catalog's plans.
-	contractAccounts []*account
+	bounds   allowance.Bounds
 }
 
 type tenantAccount struct {
@@ -59,39 +58,23 @@ func (v *view) withCatalog(next *catalog.Catalog, memory protocol.InFloorMemory)
 			added = append(added, tenantAccount{tenant.ID, new(account)})
 		}
 	}
-	updated := &view{catalog: next, accounts: catalog.Put(v.accounts, added...), contractAccounts: v.contractAccounts}
+	updated := &view{catalog: next, accounts: catalog.Put(v.accounts, added...), bounds: v.bounds}
 	if next.PlansVersion != v.catalog.PlansVersion {
 		updated.updateBounds(memory)
 	}
 	return updated
 }
 
-// updateBounds gives each account the largest bounds of the retained plans, since a request may arrive under any.
+// updateBounds gives the accounts their bounds in the plans of v.catalog.
 func (v *view) updateBounds(memory protocol.InFloorMemory) {
-	largest := make(map[*account]allowance.Allowance, len(v.contractAccounts))
-	for _, previous := range v.contractAccounts {
-		largest[previous] = allowance.Allowance{}
-	}
-	for index := range v.catalog.Plans {
-		for tenant, planned := range allowance.Compute(&v.catalog.Plans[index], memory) {
-			owner := v.getAccount(tenant)
-			bounds := largest[owner]
-			bounds.MaxRequestBytes = max(bounds.MaxRequestBytes, planned.MaxRequestBytes)
-			bounds.LimitBytes = max(bounds.LimitBytes, planned.LimitBytes)
-			bounds.FloorRPS = max(bounds.FloorRPS, planned.FloorRPS)
-			bounds.Connections = max(bounds.Connections, planned.Connections)
-			largest[owner] = bounds
-		}
-	}
-	v.contractAccounts = nil
-	for owner, bounds := range largest {
+	previous := v.bounds
+	v.bounds = previous.WithPlans(v.catalog.Plans, memory)
+	for bounds := range v.bounds.Changes(previous) {
+		owner := v.getAccount(bounds.Tenant)
 		owner.inFloorLimit.Store(bounds.LimitBytes)
 		owner.floorRPS.Store(bounds.FloorRPS)
 		owner.contractBytes.Store(bounds.MaxRequestBytes)
 		owner.ReservedConnections.Store(bounds.Connections)
-		if bounds != (allowance.Allowance{}) {
-			v.contractAccounts = append(v.contractAccounts, owner)
-		}
 	}
 }
 

@@ -4,7 +4,6 @@ package allowance
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 
@@ -28,6 +27,7 @@ const (
 
 // Allowance is one tenant's part of a gateway.
 type Allowance struct {
+	Tenant protocol.TenantID
 	// FloorRPS is the sum of getRequestRate, and MaxRequestBytes the largest size limit of its contracts.
 	FloorRPS, MaxRequestBytes int64
 	// Connections is the count of requests that the floors keep open at a steady rate.
@@ -42,40 +42,44 @@ type Allowance struct {
 // Fits reports whether the tenant's in-floor requests fit even if one gateway gets them all.
 func (a Allowance) Fits() bool { return a.DemandBytes <= a.LimitBytes }
 
-// Compute returns the allowance of each tenant that has a contract in plan. The pool first covers the demands, the
-// smallest first. What remains is divided equally, for requests that outlast their deadlines, as streams do.
-func Compute(plan *catalog.Plan, memory protocol.InFloorMemory) map[protocol.TenantID]Allowance {
+// Compute returns the allowance of each tenant that has a contract in plan, in order. The pool first covers the
+// demands, the smallest first. What remains is divided equally, for requests that outlast their deadlines, as streams do.
+func Compute(plan *catalog.Plan, memory protocol.InFloorMemory) []Allowance {
 	allowances := sumContracts(plan.Contracts)
-	tenants := slices.SortedFunc(maps.Keys(allowances), func(a, b protocol.TenantID) int {
-		return cmp.Or(cmp.Compare(allowances[a].DemandBytes, allowances[b].DemandBytes), cmp.Compare(a, b))
-	})
-	freeBytes := memory.PoolBytes
-	for index, tenant := range tenants {
-		allowance := allowances[tenant]
-		granted := min(max(allowance.DemandBytes-memory.TenantBytes, 0), freeBytes/int64(len(tenants)-index))
-		freeBytes -= granted
-		allowance.LimitBytes = memory.TenantBytes + granted
-		allowances[tenant] = allowance
+	var needy []*Allowance
+	for index := range allowances {
+		if allowances[index].DemandBytes > memory.TenantBytes {
+			needy = append(needy, &allowances[index])
+		}
 	}
-	for tenant, allowance := range allowances {
-		allowance.LimitBytes += freeBytes / int64(len(tenants))
-		allowances[tenant] = allowance
+	slices.SortStableFunc(needy, func(a, b *Allowance) int { return cmp.Compare(a.DemandBytes, b.DemandBytes) })
+	freeBytes := memory.PoolBytes
+	for index, allowance := range needy {
+		allowance.LimitBytes = min(allowance.DemandBytes-memory.TenantBytes, freeBytes/int64(len(needy)-index))
+		freeBytes -= allowance.LimitBytes
+	}
+	commonBytes := memory.TenantBytes + freeBytes/int64(max(len(allowances), 1))
+	for index := range allowances {
+		allowances[index].LimitBytes += commonBytes
 	}
 	return allowances
 }
 
-func sumContracts(contracts []catalog.Contract) map[protocol.TenantID]Allowance {
-	allowances := map[protocol.TenantID]Allowance{}
-	for _, contract := range contracts {
-		sum := allowances[contract.Tenant]
-		sum.FloorRPS += getRequestRate(&contract)
+func sumContracts(contracts []catalog.Contract) []Allowance {
+	allowances := make([]Allowance, 0, len(contracts))
+	for index := range contracts {
+		contract := &contracts[index]
+		if index == 0 || contracts[index-1].Tenant != contract.Tenant {
+			allowances = append(allowances, Allowance{Tenant: contract.Tenant})
+		}
+		sum := &allowances[len(allowances)-1]
+		sum.FloorRPS += getRequestRate(contract)
 		sum.MaxRequestBytes = max(sum.MaxRequestBytes, int64(contract.MaxRequestBytes))
 		sum.Connections += max(
 			1+int64(float64(contract.FloorRPS)*contract.Deadline.Seconds()),
 			int64(contract.MaxConcurrency),
 		)
-		sum.DemandBytes += int64(min(computeDemand(&contract), maxDemandBytes))
-		allowances[contract.Tenant] = sum
+		sum.DemandBytes += int64(min(computeDemand(contract), maxDemandBytes))
 	}
 	return allowances
 }

@@ -16,9 +16,9 @@ func TestContractsOfATenantAreSummed(t *testing.T) {
 		{Tenant: 1, Model: 1, FloorRPS: 100, Deadline: 500 * time.Millisecond, MaxRequestBytes: 2 << 10},
 		{Tenant: 1, Model: 2, FloorRPS: 10, Deadline: 3 * time.Second, MaxRequestBytes: 6 << 10},
 	}}
-	expected := Allowance{FloorRPS: 110, MaxRequestBytes: 6 << 10, Connections: 51 + 31, LimitBytes: 1100}
+	expected := Allowance{Tenant: 1, FloorRPS: 110, MaxRequestBytes: 6 << 10, Connections: 51 + 31, LimitBytes: 1100}
 	expected.DemandBytes = 100*2*(4<<10) + 10*4*(8<<10)
-	require.Equal(t, expected, Compute(plan, protocol.InFloorMemory{TenantBytes: 100, PoolBytes: 1000})[1])
+	require.Equal(t, []Allowance{expected}, Compute(plan, protocol.InFloorMemory{TenantBytes: 100, PoolBytes: 1000}))
 }
 
 func TestLimitsStayWithinThePoolAndCoverEveryDemandThatFits(t *testing.T) {
@@ -53,7 +53,7 @@ func TestLargeBodiesCountOnlyUntilTheirStart(t *testing.T) {
 	plan := &catalog.Plan{Contracts: []catalog.Contract{
 		{Tenant: 1, Model: 1, FloorRPS: 100, Deadline: time.Minute, MaxRequestBytes: 1 << 20},
 	}}
-	require.Less(t, Compute(plan, protocol.InFloorMemory{})[1].DemandBytes, int64(320<<20))
+	require.Less(t, Compute(plan, protocol.InFloorMemory{})[0].DemandBytes, int64(320<<20))
 }
 
 func TestDefaultByteRateFitsTheDefaultMemory(t *testing.T) {

@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/floorguard/floorguard/internal/cli/config"
 	"github.com/floorguard/floorguard/internal/guard"
 	"github.com/floorguard/floorguard/internal/guard/control"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
@@ -126,10 +128,11 @@ func buildApplyCommand(body ApplyRequest, gateways []guard.GatewayContact) (cont
 		if err := checkTenantLimits(after); err != nil {
 			return err
 		}
-		if err := checkBursts(current, after); err != nil {
+		changedBefore, changedAfter := control.SelectChangedModels(current, after)
+		if err := checkBursts(changedBefore, changedAfter); err != nil {
 			return err
 		}
-		if err := checkConcurrency(current, after); err != nil {
+		if err := checkConcurrency(changedBefore, changedAfter); err != nil {
 			return err
 		}
 		return checkGatewayMemory(current, after, gateways)
@@ -139,9 +142,9 @@ func buildApplyCommand(body ApplyRequest, gateways []guard.GatewayContact) (cont
 // listWarnings reports thin headroom, and what exists in the cluster although the request omits it.
 func listWarnings(body ApplyRequest, after *catalog.Catalog) []string {
 	warnings, contracts := []string{}, after.ListContracts()
-	floorSums := catalog.SumFloors(after.Plans.GetLatest().Contracts)
+	sums := after.Plans.GetLatest().GetSums()
 	for _, model := range after.Models {
-		floorSum := model.EstimateRPS(floorSums[model.ID])
+		floorSum := model.EstimateRPS(cmp.Or(sums.Models[model.ID], new(catalog.ModelSums)).Floor)
 		if required := control.DeadlineHeadroom * float64(floorSum); float64(model.LiveCapacityRPS) < required {
 			warnings = append(
 				warnings,
@@ -156,7 +159,7 @@ func listWarnings(body ApplyRequest, after *catalog.Catalog) []string {
 			)
 		}
 	}
-	omittedTenants, omittedContracts := len(listTenantNames(after))-len(body.Tenants), len(contracts)
+	omittedTenants, omittedContracts := countTenants(after)-len(body.Tenants), len(contracts)
 	for _, tenant := range body.Tenants {
 		for _, contract := range tenant.Contracts {
 			if hasEnded(&contract, after) {
@@ -177,6 +180,15 @@ func listWarnings(body ApplyRequest, after *catalog.Catalog) []string {
 		)
 	}
 	return warnings
+}
+
+func countTenants(current *catalog.Catalog) (count int) {
+	for tenant := range current.Tenants.All() {
+		if !tenant.Deleted {
+			count++
+		}
+	}
+	return count
 }
 
 func listTenantNames(current *catalog.Catalog) []string {
@@ -226,29 +238,20 @@ func listChanges(before, after *catalog.Catalog) []Change {
 		listSettingsFields(after),
 	)
 	changes = appendModelChanges(changes, before, after)
+	byTenant := map[protocol.TenantID][]Change{}
+	for previous, tenant := range after.Tenants.Changes(before.Tenants) {
+		byTenant[tenant.ID] = appendChange(nil, Change{Kind: "tenant", Tenant: tenant.Name},
+			listTenantFields(previous), listTenantFields(tenant))
+	}
 	oldPlan, newPlan := catalog.Plan{Contracts: before.ListContracts()}, catalog.Plan{Contracts: after.ListContracts()}
-	contracts := slices.Concat(oldPlan.Contracts, newPlan.Contracts)
-	slices.SortFunc(contracts, catalog.CompareContracts)
-	contracts = slices.CompactFunc(
-		contracts,
-		func(a, b catalog.Contract) bool { return catalog.CompareContracts(a, b) == 0 },
-	)
-	for tenant := range after.Tenants.All() {
-		if previous := before.GetTenant(tenant.ID); previous != tenant {
-			changes = appendChange(changes, Change{Kind: "tenant", Tenant: tenant.Name},
-				listTenantFields(previous), listTenantFields(tenant))
-		}
-		for ; len(contracts) > 0 && contracts[0].Tenant == tenant.ID; contracts = contracts[1:] {
-			model := contracts[0].Model
-			changes = appendChange(
-				changes,
-				Change{Kind: "contract", Tenant: tenant.Name, Model: after.GetModel(model).Name},
-				listContractFields(
-					oldPlan.FindContract(tenant.ID, model),
-				),
-				listContractFields(newPlan.FindContract(tenant.ID, model)),
-			)
-		}
+	for previous, next := range newPlan.Changes(&oldPlan) {
+		contract := cmp.Or(next, previous)
+		byTenant[contract.Tenant] = appendChange(byTenant[contract.Tenant],
+			Change{Kind: "contract", Tenant: after.GetTenant(contract.Tenant).Name, Model: after.GetModel(contract.Model).Name},
+			listContractFields(previous), listContractFields(next))
+	}
+	for _, tenant := range slices.Sorted(maps.Keys(byTenant)) {
+		changes = append(changes, byTenant[tenant]...)
 	}
 	return changes
 }

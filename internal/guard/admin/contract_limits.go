@@ -1,7 +1,10 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/floorguard/floorguard/internal/gateway/allowance"
 	"github.com/floorguard/floorguard/internal/guard"
@@ -15,12 +18,15 @@ const bytesPerMiB = 1 << 20
 // accepted earlier does not block an unrelated change.
 func checkContractLimits(before, after *catalog.Catalog) error {
 	previousPlan := catalog.Plan{Contracts: before.ListContracts()}
-	for _, contract := range after.ListContracts() {
-		var previous catalog.Contract
-		if found := previousPlan.FindContract(contract.Tenant, contract.Model); found != nil {
-			previous = *found
+	plan, timeout, baseline := catalog.Plan{Contracts: after.ListContracts()}, after.Settings.RequestTimeout, &previousPlan
+	if timeout < before.Settings.RequestTimeout { // It can make any deadline too long.
+		baseline = new(catalog.Plan)
+	}
+	for _, contract := range plan.Changes(baseline) {
+		if contract == nil {
+			continue
 		}
-		timeout := after.Settings.RequestTimeout
+		previous := cmp.Or(previousPlan.FindContract(contract.Tenant, contract.Model), new(catalog.Contract))
 		var err error
 		switch {
 		case contract.MaxRequestBytes > max(allowance.MaxBodyBytes, previous.MaxRequestBytes):
@@ -60,27 +66,29 @@ func listMemoryShortages(state *catalog.Catalog, gateways []guard.GatewayContact
 			continue
 		}
 		checked[gateway.Memory] = true
-		for tenant, granted := range allowance.Compute(&catalog.Plan{Contracts: state.ListContracts()}, gateway.Memory) {
+		for _, granted := range allowance.Compute(&catalog.Plan{Contracts: state.ListContracts()}, gateway.Memory) {
 			if !granted.Fits() {
-				byTenant[tenant] = memoryShortage{state.GetTenant(tenant), gateway.Name, granted}
+				byTenant[granted.Tenant] = memoryShortage{state.GetTenant(granted.Tenant), gateway.Name, granted}
 			}
 		}
 	}
-	for tenant := range state.Tenants.All() {
-		if shortage, found := byTenant[tenant.ID]; found {
-			shortages = append(shortages, shortage)
-		}
+	for _, tenant := range slices.Sorted(maps.Keys(byTenant)) {
+		shortages = append(shortages, byTenant[tenant])
 	}
 	return shortages
 }
 
 // checkGatewayMemory refuses a change that creates or worsens a shortage.
 func checkGatewayMemory(before, after *catalog.Catalog, gateways []guard.GatewayContact) error {
+	shortages := listMemoryShortages(after, gateways)
+	if len(shortages) == 0 {
+		return nil
+	}
 	previousDemands := map[protocol.TenantID]int64{}
 	for _, shortage := range listMemoryShortages(before, gateways) {
 		previousDemands[shortage.tenant.ID] = shortage.DemandBytes
 	}
-	for _, shortage := range listMemoryShortages(after, gateways) {
+	for _, shortage := range shortages {
 		if shortage.DemandBytes > previousDemands[shortage.tenant.ID] {
 			return fmt.Errorf(
 				"tenant %q: %s; set a lower floor_bytes_per_second, max_request_bytes, floor_rps or max_concurrency, "+

@@ -38,6 +38,9 @@ func enforceDecisionCapacity(command control.Command, getCapacity capacityGetter
 		if err := command(current, change); err != nil {
 			return err
 		}
+		if change.PlansVersion == 0 && len(change.Tenants)+len(change.Ownerships) == 0 {
+			return nil
+		}
 		previous := sumShardFloors(current)
 		for shard, floorRPS := range sumShardFloors(current.Apply(change)) {
 			if floorRPS <= previous[shard] {

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
@@ -35,14 +34,14 @@ func Preview(current *catalog.Catalog, now protocol.Time, command Command) (*cat
 	if _, err := schedulePlan(current, &change); err != nil && !errors.Is(err, ErrDeferred) {
 		return nil, err
 	}
-	if err := checkCommandSize(&change); err != nil {
+	if err := checkCommandSize(current, &change); err != nil {
 		return nil, err
 	}
 	return current.Apply(&change), nil
 }
 
-func checkCommandSize(change *catalog.Change) error {
-	if size := len(codec.Append(nil, change)); size > maxCommandBytes {
+func checkCommandSize(current *catalog.Catalog, change *catalog.Change) error {
+	if size := len(current.EncodeChange(change)); size > maxCommandBytes {
 		return fmt.Errorf("the change encodes to %d bytes, above the limit of %d; split it", size, maxCommandBytes)
 	}
 	return nil

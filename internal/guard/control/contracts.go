@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -70,15 +71,19 @@ func (s *ContractSpec) buildContract(tenant protocol.TenantID, model protocol.Mo
 	return contract
 }
 
-// setDefaultConcurrency gives each token floor without a max_concurrency the slots that the scheduler would protect for
-// it. The result is stored, so that its limits change only with an apply. Without live capacity, it keeps the old one.
-func setDefaultConcurrency(current *catalog.Catalog, existing *catalog.Plan, contracts []catalog.Contract) {
+// setDefaultConcurrency gives each token floor of listed without a max_concurrency the slots that the scheduler would
+// protect for it among all. The result is stored, so that its limits change only with an apply. Without live capacity,
+// it keeps the old one.
+func setDefaultConcurrency(current *catalog.Catalog, existing *catalog.Plan, all, listed []catalog.Contract) (
+	isChanged bool,
+) {
 	budgets := map[protocol.ModelID]catalog.SlotBudget{}
-	for index := range contracts {
-		contract := &contracts[index]
+	for index := range listed {
+		contract := &listed[index]
 		if !contract.IsTokenFloor() || contract.MaxConcurrency != 0 {
 			continue
 		}
+		isChanged = true
 		model := current.GetModel(contract.Model)
 		if model.LiveCapacityTokens == 0 {
 			contract.MaxConcurrency = max(
@@ -89,17 +94,17 @@ func setDefaultConcurrency(current *catalog.Catalog, existing *catalog.Plan, con
 		}
 		budget, found := budgets[model.ID]
 		if !found {
-			budget = catalog.NewSlotBudget(model, contracts)
+			budget = catalog.NewSlotBudget(model, all)
 			budgets[model.ID] = budget
 		}
 		contract.MaxConcurrency = uint32(max(budget.GetReserve(contract), math.Ceil(budget.GetShare(contract)), 1))
 	}
+	return isChanged
 }
 
-// buildContracts returns all contracts after the change, also those that start later.
+// buildContracts returns the contracts of specs in order, without reservations, weights or default concurrencies.
 func buildContracts(current *catalog.Catalog, change *catalog.Change, specs []TenantSpec, ids []protocol.TenantID,
-	prune bool) ([]catalog.Contract, error) {
-	existing := catalog.Plan{Contracts: current.ListContracts()}
+) ([]catalog.Contract, error) {
 	var contracts []catalog.Contract
 	for index, tenant := range specs {
 		for position, spec := range tenant.Contracts {
@@ -115,26 +120,83 @@ func buildContracts(current *catalog.Catalog, change *catalog.Change, specs []Te
 			contracts = append(contracts, spec.buildContract(ids[index], ensureModel(current, change, spec.Model)))
 		}
 	}
+	slices.SortFunc(contracts, catalog.CompareContracts)
+	return contracts, nil
+}
+
+// mergeContracts returns the plan that begins at from and the contracts that start later, with listed in place of
+// those of current or, with prune, of all. It copies the latest plan at most a few times, and shares an unchanged one.
+func mergeContracts(current *catalog.Catalog, listed []catalog.Contract, from protocol.Window, prune bool) (
+	plan catalog.Plan, future []catalog.Contract,
+) {
+	latest := current.Plans.GetLatest()
+	existing := catalog.Plan{Contracts: current.ListContracts()}
 	if !prune {
-		contracts = append(contracts, existing.Contracts...)
+		listed = appendReweighted(current, listed)
 	}
-	// The sort is stable, so a contract from specs precedes and replaces its previous version.
-	slices.SortStableFunc(contracts, catalog.CompareContracts)
-	contracts = slices.CompactFunc(
-		contracts,
-		func(a, b catalog.Contract) bool { return catalog.CompareContracts(a, b) == 0 },
-	)
-	if len(contracts) > MaxContracts {
-		return nil, fmt.Errorf("%d contracts exceed the limit of %d", len(contracts), MaxContracts)
+	for index := range listed {
+		if contract := &listed[index]; contract.IsTokenFloor() {
+			contract.Weights = current.GetTokenWeights(current.GetModel(contract.Model).Name)
+		}
+		copyReservation(&listed[index], latest)
 	}
-	next := current.Apply(change)
-	for index := range contracts {
-		if contract := &contracts[index]; contract.IsTokenFloor() {
-			contract.Weights = next.GetTokenWeights(next.GetModel(contract.Model).Name)
+	merge := func() catalog.Plan {
+		if prune {
+			return catalog.Plan{Contracts: listed}
+		} else if len(current.FutureContracts) > 0 {
+			return existing.WithContracts(listed)
+		}
+		return latest.WithContracts(listed)
+	}
+	if plan = merge(); setDefaultConcurrency(current, &existing, plan.Contracts, listed) {
+		plan = merge()
+	}
+	isOutOfForce := func(contract catalog.Contract) bool { return !contract.IsInForce(from) }
+	if len(current.FutureContracts) > 0 || plan.GetSums().FirstEnd <= from || slices.ContainsFunc(listed, isOutOfForce) {
+		return buildPlan(latest, plan.Contracts, from)
+	}
+	plan.From = from
+	return plan, nil
+}
+
+// appendReweighted adds to listed, in order, the other token floors of current that lack their pool's weights.
+func appendReweighted(current *catalog.Catalog, listed []catalog.Contract) []catalog.Contract {
+	if len(current.FutureContracts) == 0 && !current.Plans.GetLatest().GetSums().HasTokenFloor {
+		return listed
+	}
+	weights := map[protocol.ModelID]catalog.TokenWeights{}
+	for _, model := range current.Models {
+		weights[model.ID] = current.GetTokenWeights(model.Name)
+	}
+	var outdated catalog.Plan
+	for _, contract := range current.ListContracts() {
+		if contract.IsTokenFloor() && contract.Weights != weights[contract.Model] {
+			outdated.Contracts = append(outdated.Contracts, contract)
 		}
 	}
-	setDefaultConcurrency(next, &existing, contracts)
-	return contracts, nil
+	return outdated.WithContracts(listed).Contracts
+}
+
+// copyReservation gives contract its reservation in previous, or none.
+func copyReservation(contract *catalog.Contract, previous *catalog.Plan) {
+	contract.SetReservedRate(0)
+	if before := previous.FindContract(contract.Tenant, contract.Model); before != nil {
+		contract.SetReservedRate(uint32(before.GetReservation().Get(contract)))
+	}
+}
+
+// SelectChangedModels returns both catalogs with only the latest and future contracts of the models in which those
+// differ. A check of each model's contracts then costs as much as the changed models have.
+func SelectChangedModels(before, after *catalog.Catalog) (selectedBefore, selectedAfter *catalog.Catalog) {
+	models := after.Plans.GetLatest().ListChangedModels(before.Plans.GetLatest())
+	future := catalog.Plan{Contracts: after.FutureContracts}
+	maps.Copy(models, future.ListChangedModels(&catalog.Plan{Contracts: before.FutureContracts}))
+	selectModels := func(selected catalog.Catalog) *catalog.Catalog {
+		selected.Plans = catalog.Plans{*selected.Plans.GetLatest().SelectModels(models)}
+		selected.FutureContracts = (&catalog.Plan{Contracts: selected.FutureContracts}).SelectModels(models).Contracts
+		return &selected
+	}
+	return selectModels(*before), selectModels(*after)
 }
 
 // buildPlan divides contracts into the plan that begins at from, in which each has its reservation in previous, and
@@ -144,11 +206,7 @@ func buildPlan(previous *catalog.Plan, contracts []catalog.Contract, from protoc
 ) {
 	plan.From = from
 	for _, contract := range contracts {
-		contract.SetReservedRate(0)
-		if before := previous.FindContract(contract.Tenant, contract.Model); before != nil {
-			contract.SetReservedRate(uint32(before.GetReservation().Get(&contract)))
-		}
-		if contract.IsInForce(from) {
+		if copyReservation(&contract, previous); contract.IsInForce(from) {
 			plan.Contracts = append(plan.Contracts, contract)
 		} else if contract.StartsAt > from {
 			contract.SetReservedRate(0)
@@ -160,10 +218,8 @@ func buildPlan(previous *catalog.Plan, contracts []catalog.Contract, from protoc
 
 // findNextBoundary returns the first window after the latest plan's in which a contract starts or ends.
 func findNextBoundary(current *catalog.Catalog) protocol.Window {
-	boundary, latest := catalog.NoWindow, current.Plans.GetLatest()
-	for index := range latest.Contracts {
-		boundary = min(boundary, cmp.Or(latest.Contracts[index].EndsAt, catalog.NoWindow))
-	}
+	latest := current.Plans.GetLatest()
+	boundary := latest.GetSums().FirstEnd
 	for index := range current.FutureContracts {
 		boundary = min(boundary, current.FutureContracts[index].StartsAt)
 	}

@@ -72,6 +72,9 @@ func (l *Leader) SetCatalog(current *catalog.Catalog) {
 	l.catalog = current
 }
 
+// GetCatalog returns the catalog that the next Step follows.
+func (l *Leader) GetCatalog() *catalog.Catalog { return l.catalog }
+
 // IsStepUrgent reports whether something should not wait for StepInterval.
 func (l *Leader) IsStepUrgent() bool { return l.urgent }
 
@@ -130,7 +133,7 @@ func (l *Leader) Step(
 			leaseLimits, err = schedulePlan(current, &change)
 		}
 		if err == nil {
-			err = checkCommandSize(&change)
+			err = checkCommandSize(current, &change)
 		}
 		if err != nil {
 			change = base

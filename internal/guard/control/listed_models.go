@@ -120,6 +120,9 @@ func checkListedModels(current *catalog.Catalog) error {
 			namesByPool[pool] = append(namesByPool[pool], model)
 		}
 	}
+	if len(current.ListedModels) == 0 { // Every tenant may request every pool.
+		return nil
+	}
 	for _, contract := range current.Plans.GetLatest().Contracts {
 		pool := current.GetModel(contract.Model)
 		allowsTenant := func(model *catalog.ListedModel) bool { return model.Allows(contract.Tenant) }

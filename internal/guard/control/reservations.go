@@ -36,11 +36,14 @@ func ApplyEntry(current *catalog.Catalog, entry []byte) (Applied, error) {
 	if err := codec.Decode(entry, &change); err != nil {
 		return Applied{}, err
 	}
+	if err := current.ResolvePlans(&change); err != nil {
+		return Applied{}, err
+	}
 	applied := Applied{Change: entry}
 	applied.Catalog, applied.Violation = reservation.Apply(current, &change)
 	if applied.Violation != nil || change.Checkpoint.TotalBytes > 0 || len(change.WorkerCells) > 0 {
 		change.Checkpoint, change.WorkerCells = catalog.CheckpointPart{}, nil
-		applied.Change = codec.Append(nil, &change)
+		applied.Change = current.EncodeChange(&change)
 	}
 	return applied, nil
 }

@@ -17,9 +17,10 @@ const (
 	// which it takes effect, for shards and gateways to learn of it.
 	planLead = 700 * time.Millisecond
 	// MaxContracts limits the contracts of a cluster.
-	MaxContracts = 5000
+	MaxContracts = 50_000
 	// maxPlannedContracts limits the contracts of the oldest retained plan, plus the changed ones of the later plans.
-	maxPlannedContracts = 4 * MaxContracts
+	// So the plans fit one log entry even as edits of nothing.
+	maxPlannedContracts = 2 * MaxContracts
 )
 
 // TenantSpec is the desired state of one tenant.
@@ -44,26 +45,40 @@ func ApplyTenants(specs []TenantSpec, prune bool) Command {
 		if err != nil {
 			return err
 		}
-		contracts, err := buildContracts(current, change, specs, ids, prune)
+		listed, err := buildContracts(current, change, specs, ids)
 		if err != nil {
 			return err
 		}
 		from := max(change.Time.Add(planLead).Window()+1, latest.From)
-		plan, future := buildPlan(latest, contracts, from)
-		if slices.Equal(plan.Contracts, latest.Contracts) && slices.Equal(future, current.FutureContracts) {
+		next := current.Apply(change)
+		plan, future := mergeContracts(next, listed, from, prune)
+		hasSameFuture := slices.Equal(future, current.FutureContracts)
+		changedModels := plan.ListChangedModels(latest)
+		if len(changedModels) == 0 && hasSameFuture {
 			return nil
 		}
-		if err := checkCapacity(current.Apply(change), current.ListContracts(), contracts, from); err != nil {
-			return err
+		if count := len(plan.Contracts) + len(future); count > MaxContracts {
+			return fmt.Errorf("%d contracts exceed the limit of %d", count, MaxContracts)
 		}
 		change.PlansVersion, change.Plans = current.PlansVersion+1, appendPlan(current.Plans, plan)
-		change.ReplacesFutureContracts, change.FutureContracts = true, future
+		if !hasSameFuture {
+			change.ReplacesFutureContracts, change.FutureContracts = true, future
+		}
+		before, after := SelectChangedModels(current, current.Apply(change))
+		if err := checkCapacity(after, before.ListContracts(), after.ListContracts(), from); err != nil {
+			return err
+		}
 		retained := change.Plans[max(change.Plans.FindIndex(reservation.GetOldestWindow(change.Time)), 0):]
-		if retained.CountEncodedContracts() > maxPlannedContracts {
+		if countPlannedContracts(retained) > maxPlannedContracts {
 			return errors.New("too many contract changes in the last 8 s; retry shortly")
 		}
 		return nil
 	}
+}
+
+// countPlannedContracts returns the contracts of the first plan, plus the changed ones of the later plans.
+func countPlannedContracts(plans catalog.Plans) int {
+	return len(plans[0].Contracts) + plans[1:].ComputeEdits(plans[:1]).CountContracts()
 }
 
 // findActiveTenant returns the undeleted tenant with that name, or nil. Request IDs, results and bills belong to a
@@ -142,6 +157,10 @@ const minBalancedFloorRPS = 100_000
 // placeTenants chooses a shard for each new tenant, largest floor first: the
 // lowest sum of floors for one with a contract, the lowest load otherwise.
 func placeTenants(current *catalog.Catalog, specs []TenantSpec) []protocol.ShardID {
+	isNew := func(spec TenantSpec) bool { return findActiveTenant(current, spec.Name) == nil }
+	if !slices.ContainsFunc(specs, isNew) {
+		return nil
+	}
 	floorSums, tenantLoads := make([]uint64, len(current.Shards)), estimateLoads(current)
 	for _, contract := range current.ListContracts() {
 		floorSums[current.GetTenant(contract.Tenant).Shard] += current.GetModel(contract.Model).
@@ -150,7 +169,7 @@ func placeTenants(current *catalog.Catalog, specs []TenantSpec) []protocol.Shard
 	var order []int
 	floors := make([]uint64, len(specs))
 	for index, spec := range specs {
-		if findActiveTenant(current, spec.Name) == nil {
+		if isNew(spec) {
 			order = append(order, index)
 		}
 		for _, contract := range spec.Contracts {

@@ -50,11 +50,12 @@ func schedulePlan(current *catalog.Catalog, change *catalog.Change) (limits []ca
 		return nil, ErrDeferred
 	}
 	isRaised := map[protocol.ModelID]bool{}
-	for _, contract := range plan.Contracts {
-		before := previous.FindContract(contract.Tenant, contract.Model)
-		if before == nil ||
-			contract.GetFloor().Exceeds(before.GetReservation()) { // In a shortfall, any decrease raises the others.
-			isRaised[contract.Model] = true
+	for model, sums := range previous.GetSums().Models { // In a shortfall, any decrease raises the others.
+		isRaised[model] = sums.Floor.Exceeds(sums.Reserved) && plan.GetSums().Models[model] != nil
+	}
+	for before, after := range plan.Changes(previous) {
+		if after != nil && (before == nil || after.GetFloor().Exceeds(before.GetReservation())) {
+			isRaised[after.Model] = true
 		}
 	}
 	var usedUntil protocol.Time
@@ -63,8 +64,9 @@ func schedulePlan(current *catalog.Catalog, change *catalog.Change) (limits []ca
 			usedUntil = max(usedUntil, decrease.Until)
 		}
 	}
-	before := reservation.SumByPartition(next, previous.Contracts, (*catalog.Contract).GetFloor)
-	after := reservation.SumByPartition(next, plan.Contracts, (*catalog.Contract).GetFloor)
+	changedModels := plan.ListChangedModels(previous)
+	before := reservation.SumByPartition(next, previous.SelectModels(changedModels).Contracts, (*catalog.Contract).GetFloor)
+	after := reservation.SumByPartition(next, plan.SelectModels(changedModels).Contracts, (*catalog.Contract).GetFloor)
 	for _, model := range next.Models {
 		for _, shard := range next.Shards {
 			partition := reservation.Partition{Model: model.ID, Shard: shard.ID}
@@ -87,12 +89,12 @@ func schedulePlan(current *catalog.Catalog, change *catalog.Change) (limits []ca
 
 // isIncreasePending reports whether the latest plan has a floor that capacity covers, but that waits for a decrease.
 func isIncreasePending(current *catalog.Catalog) bool {
-	contracts := current.Plans.GetLatest().Contracts
-	floorSums := catalog.SumFloors(contracts)
-	return slices.ContainsFunc(contracts, func(contract catalog.Contract) bool {
-		return contract.GetReservedRate() < contract.GetFloorRate() &&
-			floorSums[contract.Model].Fits(current.GetModel(contract.Model).GetCapacity())
-	})
+	for model, sums := range current.Plans.GetLatest().GetSums().Models {
+		if sums.Floor.Exceeds(sums.Reserved) && sums.Floor.Fits(current.GetModel(model).GetCapacity()) {
+			return true
+		}
+	}
+	return false
 }
 
 // appendPlan returns a copy of plans in which plan is the last, and replaces one with the same first window.

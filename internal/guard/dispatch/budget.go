@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -141,25 +142,36 @@ func (f *flow) isOutsideShare(now protocol.Time, job *Job) bool {
 	return completesNothing || f.usualSlotSeconds > shareTolerance*p.nominal
 }
 
-// updateContracts takes the largest terms of the current and the scheduled plans, so that slots are reserved before
-// a higher floor takes effect.
-func (v *inventory) updateContracts() {
+// updateContracts takes, for the pools of models, the largest terms of the current and the scheduled plans, so that
+// slots are reserved before a higher floor takes effect.
+func (v *inventory) updateContracts(models map[protocol.ModelID]bool) {
 	for _, p := range v.pools {
-		for _, f := range p.contracts {
-			f.terms = terms{}
+		if models[p.model] {
+			for _, f := range p.contracts {
+				f.terms = terms{}
+			}
+			p.contracts, p.budgets = p.contracts[:0], budgets{}
 		}
-		p.contracts, p.budgets = p.contracts[:0], budgets{}
 	}
-	for _, plan := range v.catalog.Plans[v.planIndex:] {
+	plans := v.catalog.Plans[v.planIndex:]
+	for index := range plans {
+		plan, models := &plans[index], models
+		if index > 0 { // The same contracts again would change no term.
+			changed := plan.ListChangedModels(&plans[index-1])
+			maps.DeleteFunc(changed, func(model protocol.ModelID, _ bool) bool { return !models[model] })
+			models = changed
+		}
 		contractsByPool := map[*pool][]catalog.Contract{}
-		for _, contract := range plan.Contracts {
+		for _, contract := range plan.SelectModels(models).Contracts {
 			if v.catalog.GetTenant(contract.Tenant) != nil && contract.GetFloorRate() != 0 {
 				p := v.getPool(contract.Model)
 				contractsByPool[p] = append(contractsByPool[p], contract)
 			}
 		}
 		for _, p := range v.pools {
-			v.addContracts(p, contractsByPool[p])
+			if models[p.model] {
+				v.addContracts(p, contractsByPool[p])
+			}
 		}
 	}
 	for _, p := range v.pools {

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -41,8 +42,15 @@ func (v *inventory) applyCatalog(now protocol.Time, next *catalog.Catalog) {
 	contractsChanged := poolsChanged || shardsChanged || planIndex != v.planIndex ||
 		!catalog.IsSameList(previous.Plans, next.Plans)
 	if contractsChanged {
+		changedModels := listChangedModels(previous.Plans[v.planIndex:], next.Plans[planIndex:])
+		hasSameOwners := !shardsChanged && catalog.IsSameList(previous.Ownerships, next.Ownerships)
+		for _, p := range v.pools {
+			changedModels[p.model] = changedModels[p.model] || p.hasNewCapacity || !hasSameOwners
+			p.hasNewCapacity = false
+		}
+		maps.DeleteFunc(changedModels, func(_ protocol.ModelID, isChanged bool) bool { return !isChanged })
 		v.planIndex = planIndex
-		v.updateContracts()
+		v.updateContracts(changedModels)
 		v.updateScopes()
 	}
 	v.updateCells(previous)
@@ -70,6 +78,26 @@ func (v *inventory) applyCatalog(now protocol.Time, next *catalog.Catalog) {
 	for index := range next.Models {
 		v.getPool(next.Models[index].ID).shortfall = next.Models[index].GetShortfallRPS() > 0
 	}
+}
+
+// listChangedModels returns the models whose contracts may differ between the plans of previous and those of next.
+func listChangedModels(previous, next catalog.Plans) map[protocol.ModelID]bool {
+	models := map[protocol.ModelID]bool{}
+	getPlan := func(plans catalog.Plans, window protocol.Window) *catalog.Plan {
+		if len(plans) > 0 {
+			window = max(window, plans[0].From)
+		}
+		return plans.FindPlan(window)
+	}
+	var windows []protocol.Window
+	for _, plan := range slices.Concat(previous, next) {
+		windows = append(windows, plan.From)
+	}
+	slices.Sort(windows)
+	for _, window := range slices.Compact(windows) {
+		maps.Copy(models, getPlan(next, window).ListChangedModels(getPlan(previous, window)))
+	}
+	return models
 }
 
 // compareTenants reports whether the weight of a flow, and the shard of a tenant, may differ from those in previous.
@@ -141,13 +169,15 @@ func (v *inventory) updateWorkers(now protocol.Time, previous *catalog.Catalog) 
 	for before, after := range v.catalog.Workers.Changes(previous.Workers) {
 		if before != nil && (after == nil || after.ModelID != before.ModelID) {
 			w := v.workersByID[before.ID]
-			changed = w.setCapacity(false) || changed
+			w.pool.hasNewCapacity = w.setCapacity(false) || w.pool.hasNewCapacity
+			changed = changed || w.pool.hasNewCapacity
 			w.isListed, v.workersByID[w.id] = false, nil
 			v.reviewWorker(w)
 		}
 		if after != nil {
 			w := v.getWorker(after.ID, after.ModelID)
-			changed = w.applyEntry(now, after) || changed
+			w.pool.hasNewCapacity = w.applyEntry(now, after) || w.pool.hasNewCapacity
+			changed = changed || w.pool.hasNewCapacity
 			v.reviewWorker(w)
 		}
 	}

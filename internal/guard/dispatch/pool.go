@@ -96,6 +96,9 @@ type poolTotals struct {
 
 // pool schedules one model.
 type pool struct {
+	// hasNewCapacity is set from a change of its workers until updateContracts.
+	hasNewCapacity bool
+
 	model   protocol.ModelID
 	workers []*worker // the followed ones that count as capacity, by address
 	sets    workerSets

@@ -150,8 +150,8 @@ func (i *creditIssuer) setCatalog(current *catalog.Catalog) {
 		return
 	}
 	i.target, i.plansVersion = maxTargetDelay, current.PlansVersion
-	for _, contract := range current.Plans.GetLatest().Contracts {
-		i.target = min(i.target, max(contract.Deadline/deadlineDivisor, minTargetDelay))
+	if deadline := current.Plans.GetLatest().GetSums().MinDeadline; deadline != 0 {
+		i.target = min(i.target, max(deadline/deadlineDivisor, minTargetDelay))
 	}
 }
 

@@ -58,6 +58,7 @@ type Leader struct {
 	reader     SchedulerReader
 	supervisor supervisor
 	// voidedPlansVersion is that of the latest plans that were reported as void.
+	plans              planCopier
 	voidedPlansVersion uint64
 
 	fallbackReason atomic.Pointer[string]
@@ -279,7 +280,7 @@ func (l *Leader) selectPlans(current *catalog.Catalog, now protocol.Time) *recor
 	if current.PlansVersion <= l.ledger.PlansVersion {
 		return nil
 	}
-	plans := record.NewPlans(current, l.config.Shard)
+	plans := l.plans.buildRecord(current, l.config.Shard, l.ledger.PlansVersion, l.ledger.Plans)
 	if err := ledger.CheckPlans(plans, now); err != nil {
 		// A leader whose time lags may still check a plan that control no longer updates, which is no bug.
 		if now >= current.Time && plans.Version > l.voidedPlansVersion {

@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 
+	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/storage/record"
 	"github.com/floorguard/floorguard/internal/trusted/ledger"
 )
@@ -64,9 +65,7 @@ func (w *logWriter) tryAppend(next record.Record) error {
 	case *record.Delivery:
 		w.entryBytes += typicalRecordBytes / 4 * len(next.Tickets)
 	case *record.Plans:
-		for _, plan := range next.Plans {
-			w.entryBytes += 2 * typicalRecordBytes * len(plan.Contracts)
-		}
+		w.entryBytes += len(codec.Append(nil, &next.Edits))
 	}
 	if err := w.ledger.Apply(next); err != nil {
 		return err

@@ -66,8 +66,8 @@ type ContractTotals struct {
 type account struct {
 	// sampledTotals are the settled totals at the last TakeSample.
 	totals, sampledTotals ContractTotals
-	// windows holds window w at index w % WindowCount.
-	windows [WindowCount]Window
+	// windows holds window w at index w % WindowCount, or nil. Most contracts of a large catalog have few.
+	windows [WindowCount]*Window
 	// latestEnded has the conforming tickets of latestEndedWindow, the last window in which any ended.
 	latestEnded       ContractTotals
 	latestEndedWindow protocol.Window
@@ -103,8 +103,7 @@ type Collector struct {
 	// accounts has nil for an account that had no request under a contract.
 	accounts  []*account
 	latencies [WindowCount]latencyWindow
-	// plans reach WindowCount windows back. The ledger's do not, and a gateway's counts may come that late.
-	plans catalog.Plans
+	plans     planHistory
 	// firstWindow is the first one whose records were all applied here, and not restored from a snapshot.
 	firstWindow protocol.Window
 	// restoredAt is the time of that snapshot, which lacks lateStreams.
@@ -124,7 +123,8 @@ func (c *Collector) Reset(state *ledger.Ledger) {
 	c.rates = rateMeter{}
 	c.resetPending(state.Time)
 	c.lateStreams = map[protocol.DecisionID]bool{}
-	c.plans = state.Plans
+	c.plans = planHistory{}
+	c.plans.setPlans(state)
 	c.OpenTickets, c.UnsettledTickets = state.GetOpenTicketCount(), state.GetUnsettledCount()
 	c.LearnerFallback = state.LearnerFallback
 	c.firstWindow = state.Time.Add(protocol.MaxAttemptLead).Window() + 1
@@ -162,19 +162,11 @@ func (c *Collector) Apply(state *ledger.Ledger, next record.Record) error {
 	case *record.Counts:
 		c.addGatewayCounts(state, &next.Counts)
 	case *record.Plans:
-		c.extendPlans(state)
+		c.plans.setPlans(state)
 	}
 	c.OpenTickets, c.UnsettledTickets = state.GetOpenTicketCount(), state.GetUnsettledCount()
 	c.LearnerFallback = state.LearnerFallback
 	return nil
-}
-
-func (c *Collector) extendPlans(state *ledger.Ledger) {
-	past := c.plans[max(c.plans.FindIndex(state.Time.Window()-WindowCount), 0):]
-	if len(state.Plans) > 0 {
-		past = past[:past.FindIndex(state.Plans[0].From-1)+1]
-	}
-	c.plans = slices.Concat(past, state.Plans)
 }
 
 // findContract returns an account's contract in a window, or nil.
@@ -183,15 +175,15 @@ func (c *Collector) findContract(state *ledger.Ledger, index uint32, window prot
 		return state.GetContract(index, window)
 	}
 	owner := &state.GetAccounts()[index]
-	return c.plans.FindPlan(window).FindContract(owner.Tenant, owner.Model)
+	return c.plans.findFormerContract(owner.Tenant, owner.Model, window)
 }
 
 // findTicketContract returns the contract of an assured ticket. The oldest retained plan stands for earlier ones.
 func (c *Collector) findTicketContract(state *ledger.Ledger, ticket *ledger.Ticket) *catalog.Contract {
-	if len(c.plans) == 0 {
+	if len(state.Plans) == 0 {
 		return nil
 	}
-	return c.findContract(state, ticket.Account, max(ticket.Arrival.Window(), c.plans[0].From))
+	return c.findContract(state, ticket.Account, max(ticket.Arrival.Window(), c.plans.firstWindow))
 }
 
 func (c *Collector) getOrCreateAccount(index uint32) *account {
@@ -206,7 +198,11 @@ func (c *Collector) getOrCreateAccount(index uint32) *account {
 
 // getWindow returns the counts of a window, which are discarded if it is too old.
 func (a *account) getWindow(window protocol.Window, contract *catalog.Contract) *Window {
-	counts := &a.windows[uint64(window)%WindowCount]
+	counts := a.windows[uint64(window)%WindowCount]
+	if counts == nil {
+		counts = new(Window)
+		a.windows[uint64(window)%WindowCount] = counts
+	}
 	if counts.Window > window {
 		counts = new(Window)
 	}
@@ -387,8 +383,8 @@ func (c *Collector) addGatewayCounts(state *ledger.Ledger, counts *protocol.Coun
 			c.countShed(state, &shed, shed.Model)
 			continue
 		}
-		for _, contract := range c.plans.FindPlan(shed.Window).FindContracts(shed.Tenant) {
-			c.countShed(state, &shed, contract.Model)
+		for _, owner := range state.ListTenantAccounts(shed.Tenant) {
+			c.countShed(state, &shed, owner.Model)
 		}
 	}
 }
@@ -424,7 +420,7 @@ func (c *Collector) countShed(state *ledger.Ledger, shed *protocol.Shed, model p
 	owner := c.getOrCreateAccount(index)
 	counts := owner.getWindow(shed.Window, contract)
 	offeredCount, added := contract.CountShed(shed)
-	isEvicted := counts != &owner.windows[uint64(shed.Window)%WindowCount]
+	isEvicted := counts != owner.windows[uint64(shed.Window)%WindowCount]
 	if shed.Window < c.firstWindow || isEvicted || hasOtherOwner(state, shed.Tenant, shed.Window) {
 		// counts may lack admissions of the window.
 		added = protocol.FloorCounts{Unconfirmed: added.Eligible + added.Unconfirmed}

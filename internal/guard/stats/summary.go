@@ -147,8 +147,8 @@ func (c *Collector) GetMinuteLatency(now protocol.Window) *Histogram {
 
 func (a *account) getSettledTotals(state *ledger.Ledger) ContractTotals {
 	totals, firstOpen := a.totals, getFirstOpenWindow(state)
-	for index := range a.windows {
-		if counts := &a.windows[index]; counts.Window >= firstOpen {
+	for _, counts := range a.windows {
+		if counts != nil && counts.Window >= firstOpen {
 			totals.FloorMissed -= counts.provisional.FloorMissed
 			totals.FloorUnknown -= counts.provisional.FloorUnknown
 		}
@@ -159,8 +159,8 @@ func (a *account) getSettledTotals(state *ledger.Ledger) ContractTotals {
 func (a *account) sumWindows(now, counted protocol.Window, target *Contract) {
 	target.LatestEnded, target.LatestEndedWindow = a.latestEnded, a.latestEndedWindow
 	for age := range protocol.Window(CountingLag + MinuteWindowCount) {
-		counts := &a.windows[uint64(now-age)%WindowCount]
-		if counts.Window != now-age {
+		counts := a.windows[uint64(now-age)%WindowCount]
+		if counts == nil || counts.Window != now-age {
 			continue
 		}
 		if counts.Window <= counted && counts.Window > counted-MinuteWindowCount {
@@ -231,7 +231,7 @@ func (c *Collector) ListWindows(
 		return nil
 	}
 	for window := first; window <= last; window++ {
-		if counts := &c.accounts[index].windows[uint64(window)%WindowCount]; counts.Window == window {
+		if counts := c.accounts[index].windows[uint64(window)%WindowCount]; counts != nil && counts.Window == window {
 			windows = append(windows, *counts)
 		}
 	}

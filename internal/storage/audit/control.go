@@ -111,7 +111,7 @@ func (h *controlHistory) addChange(change controlChange) {
 	h.timeline.addTenants(change.Time.Window(), change.Tenants)
 	if h.keepsOnlyTimeline {
 		change.Change = &catalog.Change{Version: change.Version, Time: change.Time, Restore: change.Restore,
-			PlansVersion: change.PlansVersion, Plans: change.Plans}
+			PlansVersion: change.PlansVersion, Plans: change.Plans, PlanEdits: change.PlanEdits}
 	}
 	previousPlans := h.catalog.Plans
 	if change.isCheckpoint {

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -29,11 +30,10 @@ func (h *controlHistory) listRecords() [][]rareRecord {
 			before = new(catalog.Catalog).Apply(change.Change)
 			continue
 		}
-		records[index] = slices.Concat(
-			describeEntities(before, change.Change),
-			describeContracts(before.Plans, change.Change),
-		)
-		before = before.Apply(change.Change)
+		after, resolved := before.Apply(change.Change), *change.Change
+		resolved.Plans = after.Plans
+		records[index] = slices.Concat(describeEntities(before, change.Change), describeContracts(before.Plans, &resolved))
+		before = after
 	}
 	return records
 }
@@ -218,19 +218,17 @@ func describeContracts(before catalog.Plans, change *catalog.Change) (records []
 		return nil
 	}
 	described, hasContractRecord := map[contractKey]catalog.Contract{}, map[contractKey]bool{}
-	var previousContracts []catalog.Contract // of the previous element of windows
+	var changed []catalog.Contract // in this window or an earlier one
 	windows := listPlanWindows(before, change)
 	for _, window := range windows {
 		plan, oldPlan := change.Plans.FindPlan(window), before.FindPlan(window)
-		contracts := slices.Concat(plan.Contracts, oldPlan.Contracts, previousContracts)
-		previousContracts = plan.Contracts
-		isVisited := make(map[contractKey]bool, len(plan.Contracts))
-		for _, listed := range contracts {
+		for earlier, later := range plan.Changes(oldPlan) {
+			changed = append(changed, *cmp.Or(earlier, later))
+		}
+		slices.SortFunc(changed, catalog.CompareContracts)
+		changed = slices.CompactFunc(changed, func(a, b catalog.Contract) bool { return catalog.CompareContracts(a, b) == 0 })
+		for _, listed := range changed {
 			key := contractKey{listed.Tenant, listed.Model}
-			if isVisited[key] {
-				continue
-			}
-			isVisited[key] = true
 			contract, old := getContractOrEmpty(plan, key), getContractOrEmpty(oldPlan, key)
 			announced, isDescribed := described[key]
 			if !isDescribed {

@@ -249,7 +249,7 @@ func (s *shardReplayer) checkRecord(applied record.Record) error {
 		}
 		s.uses = append(s.uses, planUse{shard: s.Shard, version: applied.Version, first: s.ledger.Time})
 		s.leaseLimit = s.versions.getLeaseLimit(applied.Version)
-		return s.checkShardPlans(s.Shard, applied)
+		return s.checkShardPlans(s.Shard, applied, s.ledger.Plans)
 	}
 	return nil
 }

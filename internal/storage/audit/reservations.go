@@ -53,7 +53,7 @@ func (r *replayer) checkControl() planVersions {
 		current = current.Apply(change.Change)
 		if change.PlansVersion != 0 {
 			latest.replacedAt = change.Time
-			latest = &planVersion{plans: change.Plans, replacedAt: maxTime, capacity: rates{}}
+			latest = &planVersion{plans: current.Plans, replacedAt: maxTime, capacity: rates{}}
 			latest.owners = catalog.Catalog{Tenants: current.Tenants, Ownerships: current.Ownerships}
 			versions[change.PlansVersion] = latest
 		}
@@ -123,8 +123,8 @@ func removeSharedContracts(contracts []catalog.Contract) []catalog.Contract {
 	return slices.CompactFunc(contracts, func(a, b catalog.Contract) bool { return catalog.CompareContracts(a, b) == 0 })
 }
 
-// checkShardPlans checks that a shard's plans are its part of the control group's.
-func (r *replayer) checkShardPlans(shard protocol.ShardID, logged *record.Plans) error {
+// checkShardPlans checks that plans, which logged gave a shard, are its part of the control group's.
+func (r *replayer) checkShardPlans(shard protocol.ShardID, logged *record.Plans, plans catalog.Plans) error {
 	version := r.versions[logged.Version]
 	if version == nil {
 		return fmt.Errorf("the control log has no plans version %d", logged.Version)
@@ -133,9 +133,9 @@ func (r *replayer) checkShardPlans(shard protocol.ShardID, logged *record.Plans)
 	if !reflect.DeepEqual(logged.Ownerships, expected) || len(expected) > 0 && logged.Shard != shard {
 		return fmt.Errorf("the owners of moved tenants differ from plans version %d of the control log", logged.Version)
 	}
-	for _, plan := range slices.Concat(logged.Plans, version.plans) {
+	for _, plan := range slices.Concat(plans, version.plans) {
 		if !slices.Equal(
-			logged.Plans.FindPlan(plan.From).Contracts,
+			plans.FindPlan(plan.From).Contracts,
 			version.selectContracts(plan.From, shard, catalog.OwnerSealed),
 		) {
 			return fmt.Errorf(

@@ -53,9 +53,10 @@ type Change struct {
 	Workers        []Worker
 	RemovedWorkers []protocol.WorkerID // in ascending order
 	Allotments     []Allotment
-	// Plans replaces all plans if PlansVersion is not 0.
+	// Plans replaces all plans if PlansVersion is not 0. A decoded change can have PlanEdits of the catalog's instead.
 	PlansVersion uint64
 	Plans        Plans
+	PlanEdits    PlanEdits
 	// FutureContracts replaces the whole list if ReplacesFutureContracts is set.
 	FutureContracts         []Contract
 	ReplacesFutureContracts bool
@@ -125,8 +126,10 @@ func (h *Change) Code(c *codec.Coder) {
 	codec.Slice(c, &h.Allotments)
 	codec.Uint(c, &h.PlansVersion)
 	if version >= formatVersion {
-		h.Plans.CodeDifferences(c)
+		h.Plans.CodeEditsOfNothing(c)
+		h.PlanEdits.Code(c)
 	} else {
+		h.Plans, h.PlanEdits = nil, nil // Only old entries are in that format, and they are only decoded.
 		codec.Slice(c, (*[]Plan)(&h.Plans))
 	}
 	codec.Slice(c, &h.PendingDecreases)
@@ -323,6 +326,9 @@ func (c *Catalog) applyChange(change *Change, reusesWorkers bool) *Catalog {
 	if change.PlansVersion != 0 {
 		next.PlansVersion, next.Plans = change.PlansVersion, change.Plans
 	}
+	if len(change.PlanEdits) > 0 { // Edits that do not fit leave no plan; ResolvePlans reports them.
+		next.Plans, _ = change.PlanEdits.Apply(c.Plans)
+	}
 	if len(change.Tenants) > 0 {
 		next.tenantsByName = c.tenantsByName.putAll(listPairs(change.Tenants, func(t *Tenant) (string, protocol.TenantID) {
 			return t.Name, t.ID
@@ -348,6 +354,9 @@ func (c *Catalog) applyChange(change *Change, reusesWorkers bool) *Catalog {
 func (c *Catalog) ApplyEncoded(data []byte) (*Catalog, error) {
 	var change Change
 	if err := codec.Decode(data, &change); err != nil {
+		return nil, err
+	}
+	if err := c.ResolvePlans(&change); err != nil {
 		return nil, err
 	}
 	return c.Apply(&change), nil

@@ -31,6 +31,8 @@ type CheckpointWriter struct {
 	remaining   CheckpointPart
 	sealedIndex uint64
 	changeBytes uint64 // since the start of the last checkpoint
+	// plans are those of the last change that had any. They differ from the catalog's if replicas have corrected them.
+	plans Plans
 }
 
 // EncodeChange returns the entry for change, which follows current. sealedIndex is the end of the last sealed
@@ -44,7 +46,13 @@ func (w *CheckpointWriter) EncodeChange(
 	isDue := w.remaining.TotalBytes == 0 || sealedIndex != w.sealedIndex && w.changeBytes >= w.remaining.TotalBytes
 	if isDue && len(w.remaining.Data) == 0 {
 		snapshot := codec.Append(nil, current.Snapshot())
-		*w = CheckpointWriter{CheckpointPart{TotalBytes: uint64(len(snapshot)), Data: snapshot}, sealedIndex, 0}
+		*w = CheckpointWriter{CheckpointPart{TotalBytes: uint64(len(snapshot)), Data: snapshot}, sealedIndex, 0, w.plans}
+	}
+	if plans := change.Plans; change.PlansVersion != 0 {
+		if len(w.plans) > 0 && w.plans.IsEqual(current.Plans) { // So edits also fit the plans of the log as written.
+			change = change.withEditsOf(current.Plans)
+		}
+		w.plans = plans
 	}
 	entry := codec.Append(nil, change)
 	w.changeBytes += uint64(len(entry))

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"iter"
 	"math"
-	"slices"
 	"sort"
 	"time"
+	"unsafe"
 
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -126,6 +126,8 @@ func CompareContracts(a, b Contract) int {
 type Plan struct {
 	From      protocol.Window
 	Contracts []Contract // in CompareContracts order
+
+	sums *PlanSums // may be nil
 }
 
 // Code implements codec.Codable.
@@ -134,17 +136,22 @@ func (p *Plan) Code(c *codec.Coder) {
 	codec.Slice(c, &p.Contracts)
 }
 
+// getKey is in CompareContracts order.
+func (t *Contract) getKey() uint64 { return uint64(t.Tenant)<<32 | uint64(t.Model) }
+
+// findPosition returns the index of the first contract with key or a higher one.
+func (p *Plan) findPosition(key uint64) (index int, isFound bool) {
+	// It runs for every request, and slices.BinarySearchFunc would copy two contracts for each comparison.
+	index = sort.Search(len(p.Contracts), func(index int) bool { return p.Contracts[index].getKey() >= key })
+	return index, index < len(p.Contracts) && p.Contracts[index].getKey() == key
+}
+
 // FindContract returns the tenant's contract for the model, or nil.
 func (p *Plan) FindContract(tenant protocol.TenantID, model protocol.ModelID) *Contract {
-	// It runs for every request, and slices.BinarySearchFunc would copy two contracts for each comparison.
-	index := sort.Search(len(p.Contracts), func(index int) bool {
-		contract := &p.Contracts[index]
-		return uint64(contract.Tenant)<<32|uint64(contract.Model) >= uint64(tenant)<<32|uint64(model)
-	})
-	if index == len(p.Contracts) || p.Contracts[index].Tenant != tenant || p.Contracts[index].Model != model {
-		return nil
+	if index, isFound := p.findPosition(uint64(tenant)<<32 | uint64(model)); isFound {
+		return &p.Contracts[index]
 	}
-	return &p.Contracts[index]
+	return nil
 }
 
 // FindContracts returns the tenant's contracts.
@@ -224,10 +231,9 @@ func (c *Catalog) GetLeaseEnd(shard protocol.ShardID) protocol.Time {
 }
 
 // ListContracts returns the contracts of the latest plan and those that start later, in CompareContracts order.
+// The caller must not modify them.
 func (c *Catalog) ListContracts() []Contract {
-	contracts := slices.Concat(c.Plans.GetLatest().Contracts, c.FutureContracts)
-	slices.SortFunc(contracts, CompareContracts)
-	return contracts
+	return c.Plans.GetLatest().WithContracts(c.FutureContracts).Contracts
 }
 
 // Changes yields, in order, each contract that differs from that of previous, as it was and as it is. One is nil if
@@ -239,7 +245,8 @@ func (p *Plan) Changes(previous *Plan) iter.Seq2[*Contract, *Contract] {
 			var before, after *Contract
 			switch {
 			case len(earlier) > 0 && len(later) > 0 && earlier[0] == later[0]:
-				earlier, later = earlier[1:], later[1:]
+				count := countEqualPrefix(earlier, later)
+				earlier, later = earlier[count:], later[count:]
 				continue
 			case len(later) == 0 || len(earlier) > 0 && CompareContracts(earlier[0], later[0]) < 0:
 				before, earlier = &earlier[0], earlier[1:]
@@ -253,4 +260,21 @@ func (p *Plan) Changes(previous *Plan) iter.Seq2[*Contract, *Contract] {
 			}
 		}
 	}
+}
+
+// countEqualPrefix returns a count of leading contracts that a and b have in common, and 0 only if there are none.
+// It compares blocks as bytes, which is several times faster than by field. Padding that differs ends that early.
+func countEqualPrefix(a, b []Contract) (count int) {
+	const blockLength = 32
+	getBytes := func(contracts []Contract) string {
+		return unsafe.String((*byte)(unsafe.Pointer(&contracts[count])), blockLength*unsafe.Sizeof(Contract{}))
+	}
+	length := min(len(a), len(b))
+	for count+blockLength <= length && getBytes(a) == getBytes(b) {
+		count += blockLength
+	}
+	for end := min(count+blockLength, length); count < end && a[count] == b[count]; {
+		count++
+	}
+	return count
 }

@@ -55,7 +55,7 @@ func (s *State) PrefetchUnsettled(ids []protocol.DecisionID) {
 // PrefetchAccount loads the start of the first account that FindAccount compares.
 func (s *State) PrefetchAccount(tenant protocol.TenantID, model protocol.ModelID) {
 	if index := *s.accountsByKey.getHead(hashAccount(tenant, model)); index != noIndex {
-		prefetch.Value(&s.accounts[index].contracts)
+		prefetch.Value(&s.accounts[index].Tenant)
 	}
 }
 

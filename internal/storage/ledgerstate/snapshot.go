@@ -25,7 +25,7 @@ const (
 // Snapshot is an immutable copy of a ledger. Equal ledgers encode to equal bytes.
 type Snapshot struct {
 	Position
-	plans    []catalog.Plan
+	plans    catalog.Plans
 	tickets  []Ticket
 	accounts []Account
 	gateways []Gateway
@@ -158,7 +158,11 @@ func (s *Snapshot) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Generation)
 	codec.Int(c, &s.PruneThrough)
 	codec.Flags(c, &s.LearnerFallback)
-	codec.Slice(c, &s.plans)
+	if version >= snapshotVersion {
+		s.plans.CodeEditsOfNothing(c)
+	} else {
+		codec.Slice(c, (*[]catalog.Plan)(&s.plans))
+	}
 	codec.SliceFunc(c, &s.tickets, codeTicket)
 	codec.SliceFunc(c, &s.accounts, func(c *codec.Coder, account *Account) { codeAccount(c, account, version) })
 	codec.SliceFunc(c, &s.gateways, func(c *codec.Coder, gateway *Gateway) { codeGateway(c, gateway, version) })

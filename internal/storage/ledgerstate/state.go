@@ -59,10 +59,8 @@ type Account struct {
 	unsettledCount uint32
 	// OpenAssuredCount counts its open tickets of that class.
 	OpenAssuredCount uint32
-	// contracts has the contract, or nil, in each of the ledger's plans.
-	contracts []*catalog.Contract
-	Usage     [2]protocol.Usage // by class
-	Windows   [WindowCount]WindowCounts
+	Usage            [2]protocol.Usage // by class
+	Windows          [WindowCount]WindowCounts
 	// LastEmbeddedWindow is the latest creation time in a request ID that was admitted before that time.
 	LastEmbeddedWindow protocol.Window
 	Balance            Balance
@@ -144,6 +142,9 @@ type State struct {
 	Plans      catalog.Plans
 	Ownerships catalog.Ownerships
 
+	// positions has for each of Plans, by account, 1 more than the index of its contract, or 0. It omits the accounts
+	// after the last that has one. It is replaced, never modified.
+	positions   [][]int32
 	skipped     []decisionGap // replaced, never modified
 	tickets     []Ticket      // by index
 	freeIndexes []int32
@@ -181,6 +182,7 @@ func (s *State) Clone() State {
 		Plans:            s.Plans,
 		Ownerships:       s.Ownerships,
 		skipped:          s.skipped,
+		positions:        s.positions,
 		tickets:          slices.Clone(s.tickets),
 		freeIndexes:      slices.Clone(s.freeIndexes),
 		unsettled:        s.unsettled.clone(),
@@ -288,12 +290,10 @@ func (s *State) ListTenantAccounts(tenant protocol.TenantID) (accounts []*Accoun
 
 // GetContract returns an account's contract in a window, or nil.
 func (s *State) GetContract(account uint32, window protocol.Window) *catalog.Contract {
-	contracts := s.accounts[account].contracts
-	if contracts == nil {
-		return nil
-	}
 	if plan := s.Plans.FindIndex(window); plan >= 0 {
-		return contracts[plan]
+		if positions := s.positions[plan]; int(account) < len(positions) && positions[account] != 0 {
+			return &s.Plans[plan].Contracts[positions[account]-1]
+		}
 	}
 	return nil
 }
@@ -329,23 +329,43 @@ func (s *State) insertAccount(account *Account) {
 		func(index int32) uint64 { return hashAccount(s.accounts[index].Tenant, s.accounts[index].Model) })
 }
 
-// SetPlans replaces the plans.
+// SetPlans replaces the plans. It looks up accounts only for a plan that adds or removes a contract.
 func (s *State) SetPlans(plans catalog.Plans) {
-	s.Plans = plans
-	for index := range s.accounts {
-		s.accounts[index].contracts = nil
-	}
-	for planIndex, plan := range plans {
-		for index := range plan.Contracts {
-			contract := &plan.Contracts[index]
-			accountIndex := s.EnsureAccount(contract.Tenant, contract.Model)
-			account := &s.accounts[accountIndex]
-			if account.contracts == nil {
-				account.contracts = make([]*catalog.Contract, len(plans))
-			}
-			account.contracts[planIndex] = contract
+	positions := make([][]int32, len(plans))
+	for index := range plans {
+		plan := &plans[index]
+		if known := s.Plans.FindIndex(plan.From); known >= 0 && hasSameAccounts(plan, &s.Plans[known]) {
+			positions[index] = s.positions[known]
+		} else if index > 0 && hasSameAccounts(plan, &plans[index-1]) {
+			positions[index] = positions[index-1]
+		} else {
+			positions[index] = s.buildPositions(plan)
 		}
 	}
+	s.Plans, s.positions = plans, positions
+}
+
+func hasSameAccounts(a, b *catalog.Plan) bool {
+	if len(a.Contracts) != len(b.Contracts) {
+		return false
+	}
+	for before, after := range a.Changes(b) {
+		if before == nil || after == nil {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *State) buildPositions(plan *catalog.Plan) (positions []int32) {
+	for index := range plan.Contracts {
+		account := int(s.EnsureAccount(plan.Contracts[index].Tenant, plan.Contracts[index].Model))
+		if account >= len(positions) {
+			positions = append(positions, make([]int32, account+1-len(positions))...)
+		}
+		positions[account] = int32(index + 1)
+	}
+	return positions
 }
 
 // GetNextTicketIndex returns the index that the next ticket will take.

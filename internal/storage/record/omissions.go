@@ -42,6 +42,8 @@ const (
 	includesModelIDs omissions = 2
 	// includesTokens says that a Plans record has CapacityTokens.
 	includesTokens omissions = 4
+	// includesEdits says that a Plans record has Edits.
+	includesEdits omissions = 8
 )
 
 func selectIf(condition bool, selected omissions) omissions {
@@ -77,7 +79,7 @@ func (b *deltaBase) findOmissions(next Record) omissions {
 		return selectIf(next.Ticket == b.decision && next.Assignment == b.assignment+1, omitNumbers)
 	case *Plans:
 		return selectIf(len(next.Ownerships) > 0, includesOwnerships) | selectIf(len(next.ModelIDs) > 0, includesModelIDs) |
-			selectIf(len(next.CapacityTokens) > 0, includesTokens)
+			selectIf(len(next.CapacityTokens) > 0, includesTokens) | selectIf(len(next.Edits) > 0, includesEdits)
 	case *Outcome:
 		outcome := &next.Outcome
 		return selectIf(

@@ -213,6 +213,8 @@ func (r *Counts) code(c *codec.Coder, _ *deltaBase) { r.Code(c) }
 type Plans struct {
 	Version uint64
 	Plans   catalog.Plans
+	// Edits, if there are any, are logged in place of Plans. They turn the ledger's plans into those.
+	Edits catalog.PlanEdits
 	// CapacityRPS is the live capacity that backs the reservations, by model ID from 1.
 	CapacityRPS []uint64
 	// CapacityTokens is that in tokens. It omits the models after the last that has any.
@@ -227,14 +229,35 @@ type Plans struct {
 // NewPlans returns a catalog's plans with only the contracts of the tenants that shard owns.
 // A sealed owner keeps them for the deadlines of its open tickets.
 func NewPlans(current *catalog.Catalog, shard protocol.ShardID) *Plans {
-	result := &Plans{Version: current.PlansVersion, Plans: make(catalog.Plans, len(current.Plans))}
-	for index, plan := range current.Plans {
-		result.Plans[index].From = plan.From
-		for _, contract := range plan.Contracts {
-			if current.HasOwner(current.GetTenant(contract.Tenant), shard, catalog.OwnerSealed) {
-				result.Plans[index].Contracts = append(result.Plans[index].Contracts, contract)
-			}
+	return NewPlansFunc(current, shard, func(*catalog.Plan) *catalog.Plan { return nil })
+}
+
+// selectOwned returns plan with only the contracts of the tenants that shard owns.
+func selectOwned(current *catalog.Catalog, shard protocol.ShardID, plan *catalog.Plan) *catalog.Plan {
+	if len(current.Shards) == 1 && shard == 0 && len(plan.Contracts) > 0 {
+		return plan
+	}
+	owned := new(catalog.Plan)
+	for index := range plan.Contracts {
+		if contract := &plan.Contracts[index]; current.HasOwner(current.GetTenant(contract.Tenant), shard, catalog.OwnerSealed) {
+			owned.Contracts = append(owned.Contracts, *contract)
 		}
+	}
+	owned.CacheSums()
+	return owned
+}
+
+// NewPlansFunc is NewPlans for a caller whose findOwned returns shard's part of a plan of current, or nil.
+func NewPlansFunc(current *catalog.Catalog, shard protocol.ShardID, findOwned func(*catalog.Plan) *catalog.Plan) *Plans {
+	result := &Plans{Version: current.PlansVersion, Plans: make(catalog.Plans, len(current.Plans))}
+	for index := range current.Plans {
+		plan := &current.Plans[index]
+		owned := findOwned(plan)
+		if owned == nil {
+			owned = selectOwned(current, shard, plan)
+		}
+		result.Plans[index] = *owned
+		result.Plans[index].From = plan.From
 	}
 	if len(current.Ownerships) > 0 {
 		result.Ownerships, result.Shard = current.Ownerships, shard
@@ -267,6 +290,16 @@ func (r *Plans) GetCapacity(model protocol.ModelID) (capacity catalog.Rates) {
 	return capacity
 }
 
+// Resolve returns r with the Plans that its Edits make of the ledger's, or false if they do not fit those.
+func (r *Plans) Resolve(current catalog.Plans) (resolved *Plans, isValid bool) {
+	if len(r.Edits) == 0 {
+		return r, true
+	}
+	resolved = new(*r)
+	resolved.Plans, isValid = r.Edits.Apply(current)
+	return resolved, isValid
+}
+
 func (*Plans) getKind() kind { return kindPlans }
 func (r *Plans) code(c *codec.Coder, base *deltaBase) {
 	if c.IsDecoding() {
@@ -275,8 +308,10 @@ func (r *Plans) code(c *codec.Coder, base *deltaBase) {
 	codec.Uint(c, &r.Version)
 	if base.hasWholePlans {
 		codec.Slice(c, (*[]catalog.Plan)(&r.Plans))
+	} else if base.omitted&includesEdits != 0 {
+		r.Edits.Code(c)
 	} else {
-		r.Plans.CodeDifferences(c)
+		r.Plans.CodeEditsOfNothing(c)
 	}
 	if !base.hasOldRules {
 		codec.SliceFunc(c, &r.CapacityRPS, codec.Uint[uint64])

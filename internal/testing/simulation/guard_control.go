@@ -99,7 +99,7 @@ func (l *controlLeadership) startStep() {
 		clearEmbeddedWindows(change)
 	}
 	l.isInFlight, l.history.cutOffWorkers[change.Elapsed] = true, l.listCutOffWorkers(l.machine)
-	l.replica.propose(l.tenure, codec.Append(nil, change))
+	l.replica.propose(l.tenure, l.sequencer.GetCatalog().EncodeChange(change))
 }
 
 func (l *controlLeadership) finishStep() {

@@ -85,14 +85,23 @@ func (l *Ledger) settleTicket(ticket *Ticket, outcome *protocol.Outcome) {
 	l.GetAccounts()[ticket.Account].Balance = balance
 }
 
-// advanceBalances adds the gains under the present plans, before others replace them.
-func (l *Ledger) advanceBalances() {
-	for _, plan := range l.Plans {
-		for index := range plan.Contracts {
-			if contract := &plan.Contracts[index]; contract.IsTokenFloor() {
+// advanceBalances adds the gains under the present plans, unless next keeps those of the windows until now.
+func (l *Ledger) advanceBalances(next catalog.Plans) {
+	if now := l.Time.Window(); l.Plans[:l.Plans.FindIndex(now)+1].IsEqual(next[:next.FindIndex(now)+1]) {
+		return
+	}
+	previous := new(catalog.Plan)
+	for index := range l.Plans {
+		plan := &l.Plans[index]
+		if !plan.GetSums().HasTokenFloor {
+			continue
+		}
+		for _, contract := range plan.Changes(previous) {
+			if contract != nil && contract.IsTokenFloor() {
 				account, _ := l.FindAccount(contract.Tenant, contract.Model)
 				l.GetAccounts()[account].Balance = l.getBalance(account, contract, new(protocol.Redirect))
 			}
 		}
+		previous = plan
 	}
 }

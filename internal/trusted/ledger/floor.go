@@ -140,10 +140,9 @@ func (l *Ledger) countRequest(status *FloorStatus, attempt *protocol.Attempt) {
 func CheckPlans(plans *record.Plans, now protocol.Time) error {
 	first := max(plans.Plans.FindIndex(now.Add(-protocol.MaxAttemptAge).Window()), 0)
 	for _, plan := range plans.Plans[first:] {
-		sums := catalog.ModelRates{}
-		for _, contract := range plan.Contracts {
-			sum := sums.Add(contract.Model, contract.GetReservation())
-			if contract.GetReservation().Exceeds(contract.GetFloor()) || !sum.Fits(plans.GetCapacity(contract.Model)) {
+		planSums := plan.GetSums()
+		for model, sums := range planSums.Models {
+			if planSums.HasExcess || !sums.Reserved.Fits(plans.GetCapacity(model)) {
 				return ErrCapacityExceeded
 			}
 		}
@@ -151,8 +150,9 @@ func CheckPlans(plans *record.Plans, now protocol.Time) error {
 	return nil
 }
 
-func (l *Ledger) applyPlans(plans *record.Plans) error {
-	if plans.Version <= l.PlansVersion {
+func (l *Ledger) applyPlans(logged *record.Plans) error {
+	plans, isValid := logged.Resolve(l.Plans)
+	if !isValid || plans.Version <= l.PlansVersion {
 		return ErrInvalidRecord
 	}
 	if !l.hasOldRules {
@@ -160,7 +160,7 @@ func (l *Ledger) applyPlans(plans *record.Plans) error {
 			return err
 		}
 	}
-	l.advanceBalances()
+	l.advanceBalances(plans.Plans)
 	l.PlansVersion = plans.Version
 	l.SetPlans(plans.Plans)
 	l.Ownerships, l.Shard = plans.Ownerships, plans.Shard

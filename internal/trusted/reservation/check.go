@@ -73,7 +73,8 @@ func check(published, next *catalog.Catalog) error {
 		}
 	}
 	for _, plan := range getUsablePlans(next) {
-		err := cmp.Or(checkShares(published, next, &plan, capacity), checkTransfers(published, next, &plan, capacity))
+		unsettled := plan.SelectModels(listUnsettledModels(published, &plan, capacity))
+		err := cmp.Or(checkShares(published, next, unsettled, capacity), checkTransfers(published, next, &plan, capacity))
 		if err != nil {
 			return fmt.Errorf("plan from window %d: %w", plan.From, err)
 		}
@@ -105,8 +106,7 @@ func checkShares(published, next *catalog.Catalog, plan *catalog.Plan, capacity 
 
 // checkTransfers checks that no shard gets capacity that another one may still count against.
 func checkTransfers(published, next *catalog.Catalog, plan *catalog.Plan, capacity catalog.ModelRates) error {
-	before := sumReservations(next, published.Plans.FindPlan(plan.From).Contracts)
-	after := sumReservations(next, plan.Contracts)
+	before, after := sumChanges(next, published.Plans.FindPlan(plan.From), plan)
 	usable, isRaised := catalog.ModelRates{}, map[protocol.ModelID]bool{}
 	shards := append(slices.Clip(next.Shards), catalog.Shard{ID: catalog.MovingShard})
 	for _, model := range next.Models {

@@ -56,17 +56,51 @@ func sumReservations(current *catalog.Catalog, contracts []catalog.Contract) map
 func Reserve(published *catalog.Catalog, change *catalog.Change) {
 	next := published.Apply(change)
 	models := sumCapacity(next)
+	capacity := catalog.ModelRates{}
+	for _, model := range models {
+		capacity[model.ID] = model.GetCapacity()
+	}
 	plans := slices.Clone(getUsablePlans(next))
 	isChanged := change.PlansVersion != 0 || len(change.Ownerships) > 0
 	for index := range plans {
-		contracts := reservePlan(published, next, models, &plans[index])
-		isChanged = isChanged || !slices.Equal(contracts, plans[index].Contracts)
-		plans[index].Contracts = contracts
+		plan := &plans[index]
+		unsettled := listUnsettledModels(published, plan, capacity)
+		reserved := plan.WithContracts(
+			reservePlan(published.Plans.FindPlan(plan.From).SelectModels(unsettled), next, capacity, plan.SelectModels(unsettled)))
+		isChanged = isChanged || !catalog.IsSameList(reserved.Contracts, plan.Contracts)
+		*plan = reserved
 	}
 	if isChanged {
 		setPlans(published, next, change, plans)
 	}
 	setModels(published, change, models, plans)
+}
+
+// listUnsettledModels returns the models of plan whose reservations need a visit of each contract. Those of the others
+// are their whole floors, which fit, or the checked shares of a shortfall that has not changed since published.
+func listUnsettledModels(
+	published *catalog.Catalog,
+	plan *catalog.Plan,
+	capacity catalog.ModelRates,
+) map[protocol.ModelID]bool {
+	isChecked := published.ChecksReservations && len(published.PendingDecreases) == 0 &&
+		catalog.IsSameList(plan.Contracts, published.Plans.FindPlan(plan.From).Contracts)
+	unsettled, planSums := map[protocol.ModelID]bool{}, plan.GetSums()
+	for model, sums := range planSums.Models {
+		isUnchanged := isChecked && published.GetModel(model).GetCapacity() == capacity[model]
+		if planSums.HasExcess || sums.Reserved != sums.Floor.ScaleToFit(capacity[model]) ||
+			sums.Reserved != sums.Floor && !isUnchanged {
+			unsettled[model] = true
+		}
+	}
+	return unsettled
+}
+
+// sumChanges returns the reservations of both plans, in the models that have a difference.
+func sumChanges(current *catalog.Catalog, previous, plan *catalog.Plan) (before, after map[Partition]catalog.Rates) {
+	models := plan.ListChangedModels(previous)
+	return sumReservations(current, previous.SelectModels(models).Contracts),
+		sumReservations(current, plan.SelectModels(models).Contracts)
 }
 
 // sumCapacity returns every model with its live capacity, and without its sums of contracts.
@@ -89,29 +123,29 @@ func sumCapacity(current *catalog.Catalog) []catalog.Model {
 
 // reservePlan returns the plan's contracts with their pro rata reservations. A model's
 // increases wait while they, with what shards may still be using, exceed its capacity.
-func reservePlan(published, next *catalog.Catalog, models []catalog.Model, plan *catalog.Plan) []catalog.Contract {
+func reservePlan(published *catalog.Plan, next *catalog.Catalog, capacity catalog.ModelRates, plan *catalog.Plan,
+) []catalog.Contract {
 	contracts := slices.Clone(plan.Contracts)
 	type group struct {
 		model        protocol.ModelID
 		isTokenFloor bool
 	}
-	getCapacity := func(model protocol.ModelID) catalog.Rates { return models[next.FindModelIndex(model)].GetCapacity() }
 	groups, floorSums := map[group][]*catalog.Contract{}, catalog.SumFloors(contracts)
 	for index := range contracts {
 		key := group{contracts[index].Model, contracts[index].IsTokenFloor()}
 		groups[key] = append(groups[key], &contracts[index])
 	}
 	for key, members := range groups {
-		backed := floorSums[key.model].ScaleToFit(getCapacity(key.model))
+		backed := floorSums[key.model].ScaleToFit(capacity[key.model])
 		apportion(members, floorSums[key.model].Get(members[0]), backed.Get(members[0]))
 	}
 	usable := sumReservations(next, contracts)
-	for partition, sum := range sumReservations(next, published.Plans.FindPlan(plan.From).Contracts) {
-		usable[partition] = usable[partition].SelectLarger(sum, getCapacity(partition.Model))
+	for partition, sum := range sumReservations(next, published.Contracts) {
+		usable[partition] = usable[partition].SelectLarger(sum, capacity[partition.Model])
 	}
 	for _, decrease := range next.PendingDecreases {
 		partition := Partition{decrease.Model, decrease.Shard}
-		usable[partition] = usable[partition].SelectLarger(decrease.Reserved, getCapacity(partition.Model))
+		usable[partition] = usable[partition].SelectLarger(decrease.Reserved, capacity[partition.Model])
 	}
 	totals := catalog.ModelRates{}
 	for partition, sum := range usable {
@@ -119,7 +153,7 @@ func reservePlan(published, next *catalog.Catalog, models []catalog.Model, plan 
 	}
 	for index := range contracts {
 		contract := &contracts[index]
-		if !totals[contract.Model].Fits(getCapacity(contract.Model)) {
+		if !totals[contract.Model].Fits(capacity[contract.Model]) {
 			contract.SetReservedRate(min(contract.GetReservedRate(), plan.Contracts[index].GetReservedRate()))
 		}
 	}
@@ -146,8 +180,8 @@ func setPlans(published, next *catalog.Catalog, change *catalog.Change, plans ca
 	change.PlansVersion, change.Plans = max(change.PlansVersion, published.PlansVersion+1), plans
 	var added []catalog.PendingDecrease
 	for _, plan := range plans {
-		after := sumReservations(next, plan.Contracts)
-		for partition, sum := range sumReservations(next, published.Plans.FindPlan(plan.From).Contracts) {
+		before, after := sumChanges(next, published.Plans.FindPlan(plan.From), &plan)
+		for partition, sum := range before {
 			if sum.Exceeds(after[partition]) {
 				added = append(added, catalog.PendingDecrease{Shard: partition.Shard, Model: partition.Model, Reserved: sum,
 					PlansVersion: change.PlansVersion, Until: published.GetLeaseEnd(partition.Shard)})
@@ -164,12 +198,10 @@ func setPlans(published, next *catalog.Catalog, change *catalog.Change, plans ca
 // setModels adds the sums of the current plan to models, and puts the changed ones into change.
 func setModels(published *catalog.Catalog, change *catalog.Change, models []catalog.Model, plans catalog.Plans) {
 	next := catalog.Catalog{Models: models}
-	for _, contract := range plans.FindPlan(change.Time.Window()).Contracts {
-		model := next.GetModel(contract.Model)
-		model.FloorSumRPS += uint64(contract.FloorRPS)
-		model.ReservedRPS += uint64(contract.ReservedRPS)
-		model.FloorSumTokens += uint64(contract.FloorTokens)
-		model.ReservedTokens += uint64(contract.ReservedTokens)
+	for id, sums := range plans.FindPlan(change.Time.Window()).GetSums().Models {
+		model := next.GetModel(id)
+		model.FloorSumRPS, model.FloorSumTokens = sums.Floor.Requests, sums.Floor.Tokens
+		model.ReservedRPS, model.ReservedTokens = sums.Reserved.Requests, sums.Reserved.Tokens
 	}
 	change.Models = slices.DeleteFunc(models, func(model catalog.Model) bool {
 		previous := published.GetModel(model.ID)

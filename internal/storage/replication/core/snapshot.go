@@ -69,7 +69,7 @@ func (n *Node) InstallEntries(now time.Duration, from, term uint64, entries []wa
 	}
 	start := int(min(n.commit+1-entries[0].Index, uint64(len(entries))))
 	count = start
-	for size := int64(0); count < len(entries) && size < MaxEntryBytes; count++ {
+	for size := int64(0); count < len(entries) && size < maxRangeBytes; count++ {
 		size += wal.GetEntryCost(entries[count].Data)
 	}
 	if count > start {

@@ -14,8 +14,12 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/wal"
 )
 
-// MaxEntryBytes is the size limit of a proposal. Larger entries would delay heartbeats.
-const MaxEntryBytes = 1 << 20
+// MaxEntryBytes is the size limit of a proposal. An entry of over 1 MiB can delay heartbeats, so only the plans of
+// tens of thousands of contracts may be that large.
+const MaxEntryBytes = 8 << 20
+
+// maxRangeBytes is the size from which a range of entries takes no more.
+const maxRangeBytes = 1 << 20
 
 // DefaultSegmentBytes is the default of Tuning.SegmentBytes.
 const DefaultSegmentBytes = 32 << 20
