@@ -43,7 +43,8 @@ type Allowance struct {
 func (a Allowance) Fits() bool { return a.DemandBytes <= a.LimitBytes }
 
 // Compute returns the allowance of each tenant that has a contract in plan, in order. The pool first covers the
-// demands, the smallest first. What remains is divided equally, for requests that outlast their deadlines, as streams do.
+// demands, the smallest first. What remains is divided equally, for requests that outlast their deadlines,
+// as streams do.
 func Compute(plan *catalog.Plan, memory protocol.InFloorMemory) []Allowance {
 	allowances := sumContracts(plan.Contracts)
 	var needy []*Allowance

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/guard/control"
-	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/worker/core"
@@ -66,7 +65,7 @@ func (c *cluster) step(command control.Command) error {
 	if c.plantFault != nil {
 		c.plantFault(c.catalog, change)
 	}
-	applied, err := control.ApplyEntry(c.catalog, codec.Append(nil, change))
+	applied, err := control.ApplyEntry(c.catalog, c.catalog.EncodeChange(change))
 	require.NoError(c.t, err)
 	if applied.Violation != nil {
 		require.NotNil(c.t, c.plantFault, applied.Violation)

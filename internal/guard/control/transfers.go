@@ -65,7 +65,11 @@ func schedulePlan(current *catalog.Catalog, change *catalog.Change) (limits []ca
 		}
 	}
 	changedModels := plan.ListChangedModels(previous)
-	before := reservation.SumByPartition(next, previous.SelectModels(changedModels).Contracts, (*catalog.Contract).GetFloor)
+	before := reservation.SumByPartition(
+		next,
+		previous.SelectModels(changedModels).Contracts,
+		(*catalog.Contract).GetFloor,
+	)
 	after := reservation.SumByPartition(next, plan.SelectModels(changedModels).Contracts, (*catalog.Contract).GetFloor)
 	for _, model := range next.Models {
 		for _, shard := range next.Shards {

@@ -35,7 +35,10 @@ func (h *planHistory) setPlans(state *ledger.Ledger) {
 		h.firstWindow = state.Plans[0].From
 	}
 	h.current = state.Plans
-	h.former = slices.DeleteFunc(h.former, func(plan formerPlan) bool { return plan.end <= state.Time.Window()-WindowCount })
+	h.former = slices.DeleteFunc(
+		h.former,
+		func(plan formerPlan) bool { return plan.end <= state.Time.Window()-WindowCount },
+	)
 	if len(h.former) > 0 {
 		h.firstWindow = h.former[0].From
 	}
@@ -66,7 +69,11 @@ func (h *planHistory) findFormerContract(
 			contract = h.former[index].FindContract(tenant, model)
 		}
 	}
-	if contract = cmp.Or(contract, h.current[0].FindContract(tenant, model)); contract == nil || contract.GetFloorRate() == 0 {
+	if contract = cmp.Or(
+		contract,
+		h.current[0].FindContract(tenant, model),
+	); contract == nil ||
+		contract.GetFloorRate() == 0 {
 		return nil
 	}
 	return contract

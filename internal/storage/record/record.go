@@ -239,7 +239,11 @@ func selectOwned(current *catalog.Catalog, shard protocol.ShardID, plan *catalog
 	}
 	owned := new(catalog.Plan)
 	for index := range plan.Contracts {
-		if contract := &plan.Contracts[index]; current.HasOwner(current.GetTenant(contract.Tenant), shard, catalog.OwnerSealed) {
+		if contract := &plan.Contracts[index]; current.HasOwner(
+			current.GetTenant(contract.Tenant),
+			shard,
+			catalog.OwnerSealed,
+		) {
 			owned.Contracts = append(owned.Contracts, *contract)
 		}
 	}
@@ -248,7 +252,11 @@ func selectOwned(current *catalog.Catalog, shard protocol.ShardID, plan *catalog
 }
 
 // NewPlansFunc is NewPlans for a caller whose findOwned returns shard's part of a plan of current, or nil.
-func NewPlansFunc(current *catalog.Catalog, shard protocol.ShardID, findOwned func(*catalog.Plan) *catalog.Plan) *Plans {
+func NewPlansFunc(
+	current *catalog.Catalog,
+	shard protocol.ShardID,
+	findOwned func(*catalog.Plan) *catalog.Plan,
+) *Plans {
 	result := &Plans{Version: current.PlansVersion, Plans: make(catalog.Plans, len(current.Plans))}
 	for index := range current.Plans {
 		plan := &current.Plans[index]

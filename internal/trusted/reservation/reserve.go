@@ -66,7 +66,13 @@ func Reserve(published *catalog.Catalog, change *catalog.Change) {
 		plan := &plans[index]
 		unsettled := listUnsettledModels(published, plan, capacity)
 		reserved := plan.WithContracts(
-			reservePlan(published.Plans.FindPlan(plan.From).SelectModels(unsettled), next, capacity, plan.SelectModels(unsettled)))
+			reservePlan(
+				published.Plans.FindPlan(plan.From).SelectModels(unsettled),
+				next,
+				capacity,
+				plan.SelectModels(unsettled),
+			),
+		)
 		isChanged = isChanged || !catalog.IsSameList(reserved.Contracts, plan.Contracts)
 		*plan = reserved
 	}
