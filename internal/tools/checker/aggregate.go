@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/floorguard/floorguard/internal/tools/checker/history"
@@ -68,6 +69,26 @@ type windowAggregate struct {
 	refused, overloaded, shortfall int
 	// unknown counts requests that got no answer and that no audit export accounts for.
 	unknown int
+	// firstRefusal is the earliest of the refused attempts that a client saw, or zero.
+	firstRefusal refusal
+}
+
+// refusal identifies an attempt that got no ticket.
+type refusal struct {
+	sentAt  int64
+	gateway uint16
+	answer  answer
+}
+
+// addRefusal keeps the same firstRefusal in whichever order the refusals arrive.
+func (w *windowAggregate) addRefusal(added refusal) {
+	first := &w.firstRefusal
+	if added.sentAt != 0 && (first.sentAt == 0 || cmp.Or(
+		cmp.Compare(added.sentAt, first.sentAt), cmp.Compare(added.gateway, first.gateway),
+		cmp.Compare(added.answer.code, first.answer.code), cmp.Compare(added.answer.failure, first.answer.failure),
+	) < 0) {
+		*first = added
+	}
 }
 
 type tenantAggregate struct {
@@ -83,6 +104,10 @@ type answer struct {
 	status  uint16
 	code    history.Code
 	failure history.Failure
+}
+
+func (a answer) String() string {
+	return strings.Join(strings.Fields(fmt.Sprintf("%03d %s %s", a.status, a.code, a.failure)), " ")
 }
 
 // aggregate accumulates findings. Only merge is safe for concurrent use.
@@ -185,6 +210,7 @@ func (t *aggregate) merge(part *aggregate) {
 		target.overloaded += source.overloaded
 		target.shortfall += source.shortfall
 		target.unknown += source.unknown
+		target.addRefusal(source.firstRefusal)
 	}
 	for answer, count := range part.answers {
 		t.answers[answer] += count

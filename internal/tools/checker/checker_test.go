@@ -371,6 +371,33 @@ func BenchmarkCheck(b *testing.B) {
 	b.ReportMetric(float64(b.N)*rate*seconds/b.Elapsed().Seconds(), "requests/s")
 }
 
+func TestOnlyARefusedConnectionWithinTheToleranceOfAnotherMachinesRestartIsExcused(t *testing.T) {
+	check := func(partCount int, readyAt float64, failure history.Failure, code history.Code) *Report {
+		f := newFixture()
+		f.addWindow(0, 10)
+		f.run.Parts = partCount
+		f.addFault("gateway-1", "gateway", history.EffectCrash, 4, readyAt)
+		attempt := &f.addAttempt(acme, getTime(5.1)).attempts[0]
+		attempt.Latency, attempt.Window, attempt.Failure, attempt.Code = 0, 0, failure, code
+		directory := f.write(t)
+		require.NoError(t, history.WriteJSON(history.GetObservationsPath(directory, 1), history.Observations{}))
+		report, err := Check(t.Context(), directory)
+		require.NoError(t, err)
+		return report
+	}
+	assert.Empty(t, listViolations(check(2, 5.091, history.FailureConnect, history.CodeNone)))
+	for name, report := range map[string]*Report{
+		"beyond the tolerance": check(2, 5.088, history.FailureConnect, history.CodeNone),
+		"one clock":            check(1, 5.091, history.FailureConnect, history.CodeNone),
+		"a reset":              check(2, 5.091, history.FailureReset, history.CodeNone),
+		"an HTTP answer":       check(2, 5.091, history.FailureNone, history.CodeGuardUnavailable),
+	} {
+		require.Equal(t, []string{"P1 floor_missed"}, listViolations(report), name)
+		assert.Regexp(t, `the first refusal is ".+" from gateway-1, sent at 5\.100 s`,
+			report.Promises[0].Violations[0].Examples[0], name)
+	}
+}
+
 func TestOnlyAResetWithinTheClockToleranceOfACrashIsExcused(t *testing.T) {
 	check := func(faultStart float64, failure history.Failure, code history.Code) Verdict {
 		f := newFixture()

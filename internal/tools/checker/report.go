@@ -187,8 +187,7 @@ func (t *aggregate) fillReport(report *Report) {
 		report.Tenants[index].Completed = t.tenants[index].completed
 	}
 	for answer, count := range t.answers {
-		label := fmt.Sprintf("%03d %s %s", answer.status, answer.code, answer.failure)
-		report.Answers[strings.Join(strings.Fields(label), " ")] += count
+		report.Answers[answer.String()] += count
 	}
 	report.Credits = len(t.credits)
 	report.Faults = t.observations.Faults

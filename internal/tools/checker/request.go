@@ -196,12 +196,16 @@ func isUndecided(attempt *history.Attempt) bool {
 }
 
 func (t *aggregate) isOnFailingGateway(attempt *history.Attempt) bool {
-	end := attempt.GetEndTime()
+	start, end, tolerance := attempt.GetSendTime(), attempt.GetEndTime(), t.run.Limits.ClockTolerance.Microseconds()
 	if attempt.Failure == history.FailureReset || attempt.Failure == history.FailureConnect {
 		// The gateway's machine timed the fault, so by the client's clock a crash can reset a connection before it began.
-		end += t.run.Limits.ClockTolerance.Microseconds()
+		end += tolerance
 	}
-	return t.timeline.gateways[attempt.Gateway].overlaps(attempt.GetSendTime(), end)
+	if attempt.Failure == history.FailureConnect && t.run.Parts > 1 {
+		// A gateway listens just before it is ready, so by another machine's clock it can refuse connections after that.
+		start -= tolerance
+	}
+	return t.timeline.gateways[attempt.Gateway].overlaps(start, end)
 }
 
 // countAttempts fills the counts that only the report needs.

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -48,6 +49,11 @@ func (t *aggregate) countWindows(r *request) {
 			counts.shortfall++
 		}
 	}
+	countRefusedAttempt := func(window uint32, attempt *history.Attempt) {
+		countRefusal(window, attempt.Code, attempt.GetSendTime(), attempt.GetEndTime())
+		t.getWindow(tenant, window).addRefusal(
+			refusal{attempt.GetSendTime(), attempt.Gateway, answer{attempt.Status, attempt.Code, attempt.Failure}})
+	}
 	for _, event := range r.events {
 		if event.Type == history.AuditRefuse &&
 			(event.Code == history.CodeOverloaded || event.Code == history.CodeCapacityShortfall) &&
@@ -68,7 +74,7 @@ func (t *aggregate) countWindows(r *request) {
 		switch {
 		case attempt.Has(history.FlagTicket) || attempt.Failure == history.FailureNotSent || attempt.Code.IsClientError():
 		case attempt.Code == history.CodeOverloaded || attempt.Code == history.CodeCapacityShortfall:
-			countRefusal(window, attempt.Code, attempt.GetSendTime(), attempt.GetEndTime())
+			countRefusedAttempt(window, attempt)
 		case r.isDuplicate(attempt, window):
 		case attempt.Failure == history.FailureDisconnect || t.isOnFailingGateway(attempt):
 			if attempt.Failure != history.FailureDisconnect {
@@ -79,7 +85,7 @@ func (t *aggregate) countWindows(r *request) {
 				t.sampleUnknown(tenant, window, attempt)
 			}
 		default:
-			countRefusal(window, attempt.Code, attempt.GetSendTime(), attempt.GetEndTime())
+			countRefusedAttempt(window, attempt)
 		}
 	}
 }
@@ -116,6 +122,15 @@ func (t *aggregate) checkWindowHeader(r *request, attempt *history.Attempt) {
 	if window := int64(attempt.Window); window < first || window > last {
 		t.reportRequest(ruleWrongWindow, r, "Floorguard-Window is %d, expected %d to %d", window, first, last)
 	}
+}
+
+// describeRefusal returns a clause about a windowAggregate.firstRefusal, or "".
+func (t *aggregate) describeRefusal(first refusal) string {
+	if first.sentAt == 0 {
+		return ""
+	}
+	return fmt.Sprintf("; the first refusal is %q from %s, sent at %.3f s", first.answer,
+		t.run.Gateways[first.gateway], float64(first.sentAt-t.run.Start)/float64(history.Second))
 }
 
 // checkWindows compares each contract's windows against the capacity that the faults left (P1, P2, P3).
@@ -179,7 +194,8 @@ func (t *aggregate) checkWindows(report *Report) {
 		if lower >= line.floorSum {
 			t.checked["P1"]++
 			if missed > 0 {
-				reportWindow(ruleFloorMissed, 1, "fewer assured admissions than min(offered, floor)")
+				reportWindow(ruleFloorMissed, 1,
+					"fewer assured admissions than min(offered, floor)"+t.describeRefusal(counts.firstRefusal))
 				report.Phases[t.run.FindPhase(start)].MissedRequests += int64(missed)
 				report.Tenants[key.tenant].MissedFloors++
 			}
