@@ -11,7 +11,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,11 +32,11 @@ var (
 // process is one emulated worker process.
 type process struct {
 	endpoint *transport.Endpoint
-	guards   []string
 
 	mutex    sync.Mutex // protects the fields below
 	host     *core.Host
 	selector *guardlink.Selector[*transport.Conn]
+	guards   *guardlink.Directory
 	timer    *time.Timer
 }
 
@@ -47,11 +46,11 @@ func (p *process) update(change func(now time.Duration)) {
 	defer p.mutex.Unlock()
 	now := time.Since(origin)
 	change(now)
+	for _, index := range p.selector.BeginDials(now) {
+		go p.serveGuard(index, p.guards.Addresses[index])
+	}
 	if p.selector.IsResendDue(now) || p.host.IsHeartbeatDue() {
 		p.sendHeartbeats(p.selector.BeginHeartbeats(now))
-	}
-	if index, isDue := p.selector.BeginDial(now); isDue {
-		go p.serveGuard(index)
 	}
 	if at, isScheduled := p.selector.GetNextDeadline(); isScheduled {
 		p.timer.Reset(at - now)
@@ -73,10 +72,18 @@ func (p *process) sendHeartbeats(conns []*transport.Conn, shouldPing bool) {
 	}
 }
 
-func (p *process) serveGuard(index int) {
-	conn, err := p.endpoint.Dial(context.Background(), p.guards[index], pki.RoleGuard)
+func (p *process) serveGuard(index int, address string) {
+	askSelector := func(handle func(now time.Duration, index int) bool) (result bool) {
+		p.update(func(now time.Duration) { result = handle(now, index) })
+		return result
+	}
+	conn, err := p.endpoint.DialWithOptions(context.Background(), address, pki.RoleGuard, &transport.DialOptions{
+		AcknowledgementTimeout: guardlink.AcknowledgementTimeout,
+		HandleAccept:           func() bool { return askSelector(p.selector.HandleAccept) },
+		HandleGreeting:         func() bool { return askSelector(p.selector.HandleGreeting) },
+	})
 	if err != nil {
-		p.update(func(now time.Duration) { p.selector.HandleDialFailure(now, index, transport.IsHandshakeTimeout(err)) })
+		p.update(func(time.Duration) { p.selector.HandleDialFailure(index) })
 		return
 	}
 	handshakeCount.Add(1)
@@ -85,7 +92,7 @@ func (p *process) serveGuard(index int) {
 	defer conn.Close()
 	p.update(func(now time.Duration) {
 		if p.selector.HandleConnect(now, index, conn) {
-			p.sendHeartbeats([]*transport.Conn{conn}, false)
+			p.sendHeartbeats([]*transport.Conn{conn}, true)
 		}
 	})
 	for frame, payload, err := conn.Read(); err == nil; frame, payload, err = conn.Read() {
@@ -100,28 +107,29 @@ func (p *process) handleFrame(now time.Duration, index int, conn *transport.Conn
 	var pong protocol.Pong
 	switch {
 	case frame == protocol.FramePong && codec.Decode(data, &pong) == nil:
-		p.selector.HandlePong(now, index, conn, pong.IsControlStalled)
+		p.selector.HandlePong(now, index, conn, pong.ShouldWorkerStay)
 	case frame == protocol.FrameLeases && codec.Decode(data, &leases) == nil:
 		lostBefore := p.host.Counters.LostRegistrations
 		p.host.ObserveLeaseClock(readClock(), leases.Elapsed)
 		p.host.HandleLeases(readClock(), leases.Workers)
-		p.selector.HandleAnswer(index, conn)
+		_, abandoned := p.selector.HandleAnswer(index, conn)
+		for _, other := range abandoned {
+			other.Send(protocol.FramePing, &protocol.Ping{IsAnsweredElsewhere: true})
+		}
 		answerCount.Add(1)
 		lostCount.Add(int64(p.host.Counters.LostRegistrations - lostBefore))
 	case frame == protocol.FrameGuardList && codec.Decode(data, &list) == nil:
-		var preferred []int
-		for _, address := range list.Preferred {
-			preferred = append(preferred, slices.Index(p.guards, address))
-		}
-		p.selector.SetPreferredGuards(now, preferred, rand.N(max(len(preferred), 1)))
+		p.selector.SetGuards(now, p.guards.IndexGuards(&list))
 	}
 }
 
 func runProcess(name string, guards []string, credentials *pki.Credentials) {
-	p := &process{guards: guards, host: core.NewHost(core.NewDefaultLimits(), transport.NewIncarnation)}
+	p := &process{host: core.NewHost(core.NewDefaultLimits(), transport.NewIncarnation)}
 	p.endpoint = &transport.Endpoint{Credentials: credentials, Incarnation: transport.NewIncarnation(),
 		Logger: slog.New(slog.DiscardHandler)}
-	p.selector = guardlink.NewSelector(time.Since(origin), len(guards), rand.N(len(guards)), (*transport.Conn).Close)
+	p.selector = guardlink.NewSelector(time.Since(origin), (*transport.Conn).Close)
+	p.guards = guardlink.NewDirectory(guards, uint64(p.endpoint.Incarnation))
+	p.selector.SetGuards(time.Since(origin), p.guards.IndexGuards(new(protocol.GuardList)))
 	// No connection reaches port 0, so the model must get no request.
 	registration := protocol.Registration{
 		Name:        name,

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -29,12 +27,11 @@ type heartbeatSender struct {
 	agent    *agent
 	selector *guardlink.Selector[*transport.Conn]
 	// events holds functions that the connections' goroutines post, and runHeartbeats calls.
-	events     chan func()
-	handlers   sync.WaitGroup
-	heartbeats protocol.Heartbeats
-	// addresses has Config.Guards, and then each other address that a guard has listed. The selector's indexes are in it.
-	addresses     []string
-	answeredIndex int // in addresses; -1 before the first answer
+	events        chan func()
+	handlers      sync.WaitGroup
+	heartbeats    protocol.Heartbeats
+	directory     *guardlink.Directory
+	answeredIndex int // in directory; -1 before the first answer
 	dialCount     int // since the last answer
 	lastError     error
 	// outcomeConn is the connection of core.Host.GuardSession, or nil.
@@ -42,17 +39,15 @@ type heartbeatSender struct {
 }
 
 func (a *agent) runHeartbeats(ctx context.Context) {
-	// A random first guard spreads the worker processes.
-	guardCount := len(a.config.Guards)
 	s := &heartbeatSender{
 		agent:    a,
-		selector: guardlink.NewSelector(a.getMonotonic(), guardCount, rand.N(guardCount), (*transport.Conn).Close),
+		selector: guardlink.NewSelector(a.getMonotonic(), (*transport.Conn).Close),
 		events: make(
 			chan func(),
 			eventQueueLength,
 		),
 		heartbeats:    protocol.Heartbeats{Process: a.endpoint.Incarnation},
-		addresses:     slices.Clone(a.config.Guards),
+		directory:     guardlink.NewDirectory(a.config.Guards, uint64(a.endpoint.Incarnation)),
 		answeredIndex: -1,
 	}
 	s.handleGuardList(protocol.GuardList{Addresses: a.config.DiscoveredGuards})
@@ -68,10 +63,12 @@ func (a *agent) runHeartbeats(ctx context.Context) {
 		case <-a.heartbeatDue:
 			s.sendHeartbeats(s.selector.BeginHeartbeats(a.getMonotonic()))
 		case <-selectorTimer.C:
+			for _, index := range s.selector.BeginDials(a.getMonotonic()) {
+				s.dialGuard(ctx, index)
+			}
 			if now := a.getMonotonic(); s.selector.IsResendDue(now) {
 				s.sendHeartbeats(s.selector.BeginHeartbeats(now))
 			}
-			s.dialNextGuard(ctx)
 		case handleEvent := <-s.events:
 			handleEvent()
 		}
@@ -101,22 +98,18 @@ func (s *heartbeatSender) sendHeartbeats(conns []*transport.Conn, shouldPing boo
 	}
 }
 
-func (s *heartbeatSender) dialNextGuard(ctx context.Context) {
-	index, isDue := s.selector.BeginDial(s.agent.getMonotonic())
-	if !isDue {
-		return
-	}
+func (s *heartbeatSender) dialGuard(ctx context.Context, index int) {
 	s.dialCount++
 	if s.dialCount == warningDialCount {
 		s.agent.config.Logger.Warn(
 			"no guard answers heartbeats",
 			"guards",
-			s.addresses,
+			s.directory.Addresses,
 			"last_dial_error",
 			s.lastError,
 		)
 	}
-	address := s.addresses[index]
+	address := s.directory.Addresses[index]
 	s.handlers.Go(func() { s.serveGuard(ctx, index, address) })
 }
 
@@ -128,11 +121,25 @@ func (s *heartbeatSender) serveGuard(ctx context.Context, index int, address str
 		case <-ctx.Done():
 		}
 	}
-	conn, err := s.agent.endpoint.Dial(ctx, address, pki.RoleGuard)
+	askSelector := func(handle func(now time.Duration, index int) bool) bool {
+		results := make(chan bool, 1)
+		postEvent(func() { results <- handle(s.agent.getMonotonic(), index) })
+		select {
+		case result := <-results:
+			return result
+		case <-ctx.Done():
+			return false
+		}
+	}
+	conn, err := s.agent.endpoint.DialWithOptions(ctx, address, pki.RoleGuard, &transport.DialOptions{
+		AcknowledgementTimeout: guardlink.AcknowledgementTimeout,
+		HandleAccept:           func() bool { return askSelector(s.selector.HandleAccept) },
+		HandleGreeting:         func() bool { return askSelector(s.selector.HandleGreeting) },
+	})
 	if err != nil {
 		postEvent(func() {
 			s.lastError = err
-			s.selector.HandleDialFailure(s.agent.getMonotonic(), index, transport.IsHandshakeTimeout(err))
+			s.selector.HandleDialFailure(index)
 		})
 		return
 	}
@@ -140,7 +147,7 @@ func (s *heartbeatSender) serveGuard(ctx context.Context, index int, address str
 	defer context.AfterFunc(ctx, conn.Close)()
 	postEvent(func() {
 		if s.selector.HandleConnect(s.agent.getMonotonic(), index, conn) {
-			s.sendHeartbeats([]*transport.Conn{conn}, false)
+			s.sendHeartbeats([]*transport.Conn{conn}, true)
 		}
 	})
 	handleAnswer := func() { s.handleAnswer(index, conn) }
@@ -149,7 +156,7 @@ func (s *heartbeatSender) serveGuard(ctx context.Context, index int, address str
 		case protocol.FramePong:
 			var pong protocol.Pong
 			if err = codec.Decode(payload, &pong); err == nil {
-				postEvent(func() { s.selector.HandlePong(s.agent.getMonotonic(), index, conn, pong.IsControlStalled) })
+				postEvent(func() { s.selector.HandlePong(s.agent.getMonotonic(), index, conn, pong.ShouldWorkerStay) })
 			}
 		case protocol.FrameLeases:
 			if err = s.agent.handleLeases(payload); err == nil {
@@ -177,35 +184,25 @@ func (s *heartbeatSender) serveGuard(ctx context.Context, index int, address str
 }
 
 func (s *heartbeatSender) handleGuardList(list protocol.GuardList) {
-	var discovered []int
-	var discoveredAddresses []string
-	for _, address := range list.Addresses {
-		if !slices.Contains(s.addresses, address) {
-			s.addresses = append(s.addresses, address)
-		}
-		if index := slices.Index(s.addresses, address); index >= len(s.agent.config.Guards) {
-			discovered, discoveredAddresses = append(discovered, index), append(discoveredAddresses, address)
-		}
+	guards := s.directory.IndexGuards(&list)
+	var discovered []string
+	for _, index := range guards.Discovered {
+		discovered = append(discovered, s.directory.Addresses[index])
 	}
-	s.agent.discoveredGuards.Store(&discoveredAddresses)
-	// A random order spreads the worker processes.
-	rand.Shuffle(len(discovered), func(i, j int) { discovered[i], discovered[j] = discovered[j], discovered[i] })
-	s.selector.SetDiscoveredGuards(discovered)
-	var preferred []int
-	for _, address := range list.Preferred {
-		if index := slices.Index(s.addresses, address); index >= 0 {
-			preferred = append(preferred, index)
-		}
-	}
-	s.selector.SetPreferredGuards(s.agent.getMonotonic(), preferred, rand.N(max(len(preferred), 1)))
+	s.agent.discoveredGuards.Store(&discovered)
+	s.selector.SetGuards(s.agent.getMonotonic(), guards)
 }
 
 func (s *heartbeatSender) handleAnswer(index int, conn *transport.Conn) {
-	if !s.selector.HandleAnswer(index, conn) {
+	isAnswering, abandoned := s.selector.HandleAnswer(index, conn)
+	if !isAnswering {
 		return
 	}
+	for _, other := range abandoned {
+		other.Send(protocol.FramePing, &protocol.Ping{IsAnsweredElsewhere: true})
+	}
 	if s.answeredIndex >= 0 && s.answeredIndex != index {
-		s.agent.config.Logger.Info("heartbeats moved to another guard", "address", s.addresses[index])
+		s.agent.config.Logger.Info("heartbeats moved to another guard", "address", s.directory.Addresses[index])
 	}
 	s.answeredIndex = index
 	s.dialCount = 0

@@ -43,3 +43,25 @@ func TestOnlyAnsweredPingsShowAStalledControlGroup(t *testing.T) {
 		require.Equal(t, isAnswered, server.isControlStalled(protocol.Time(0).Add(time.Minute)))
 	}
 }
+
+func TestStallIsReportedToAllButTheProbesUntilOneIsAnsweredElsewhere(t *testing.T) {
+	var reporter stallReporter
+	listAdvice := func() (advice []bool) {
+		for process := range protocol.Incarnation(maxProbeCount + 1) {
+			advice = append(advice, reporter.handlePing(process, &protocol.Ping{}))
+		}
+		return advice
+	}
+	for range 2 {
+		reporter.setStatus(false, true)
+		require.NotContains(t, listAdvice(), false)
+		reporter.setStatus(false, false)
+		require.NotContains(t, listAdvice(), true)
+		reporter.setStatus(true, false)
+		require.Equal(t, []bool{false, false, false, true}, listAdvice())
+		require.Equal(t, []bool{false, false, false, true}, listAdvice())
+		reporter.handlePing(0, &protocol.Ping{IsAnsweredElsewhere: true})
+		reporter.setStatus(true, false)
+		require.NotContains(t, listAdvice(), true)
+	}
+}

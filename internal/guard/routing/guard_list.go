@@ -32,6 +32,9 @@ func BuildGuardList(current *catalog.Catalog, process protocol.Incarnation) *pro
 		if !member.Removed {
 			members, list.Addresses = append(members, member.ID), append(list.Addresses, member.Address)
 		}
+		if !member.Removed && member.ControlVoter {
+			list.Voters = append(list.Voters, member.Address)
+		}
 	}
 	cells := current.ListCells()
 	if len(cells) < 2 {

@@ -3,7 +3,6 @@ package routing
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/pki"
@@ -20,8 +19,6 @@ const (
 	maxSummaryBytes = 256 << 10
 	// maxAnswerDelay is the age at which a summary is dropped. Its workers have sent later heartbeats by then.
 	maxAnswerDelay = 2 * time.Second
-	// stalledCatalogAge is two of the control leader's longest steps.
-	stalledCatalogAge = 200 * time.Millisecond
 )
 
 type openSummary struct {
@@ -31,14 +28,14 @@ type openSummary struct {
 
 // heartbeatQueue holds the heartbeats that have no answer yet.
 type heartbeatQueue struct {
-	// isControlStalled is protocol.Pong.IsControlStalled, as of the last summary.
-	isControlStalled atomic.Bool
-
 	mutex sync.Mutex // protects the fields below
 	// Registrations wait for a commit, and may be refused for a long time, so they have summaries of their own.
 	renewals, registrations []openSummary
 	sent                    []sentSummary // in order of Sequence
 	lastSequence            uint64
+	// hasNewAnswer is set by each answer, and answeredAt is when isLeaderAnswering last found it set.
+	hasNewAnswer bool
+	answeredAt   time.Duration
 }
 
 type sentSummary struct {
@@ -86,8 +83,17 @@ func (q *heartbeatQueue) takeAnsweredSummary(sequence uint64) *protocol.Heartbea
 		return nil
 	}
 	summary := q.sent[index].HeartbeatSummary
-	q.sent = slices.Delete(q.sent, index, index+1)
+	q.sent, q.hasNewAnswer = slices.Delete(q.sent, index, index+1), true
 	return summary
+}
+
+func (q *heartbeatQueue) isLeaderAnswering(now time.Duration) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.hasNewAnswer {
+		q.hasNewAnswer, q.answeredAt = false, now
+	}
+	return q.answeredAt != 0 && now-q.answeredAt < maxAnswerGap
 }
 
 func (s *Server[C]) handleHeartbeats(payload []byte) error {
@@ -101,30 +107,13 @@ func (s *Server[C]) handleHeartbeats(payload []byte) error {
 // SendSummaries sends the waiting heartbeats to the control leader, at the monotonic time now.
 func (s *Server[C]) SendSummaries(now time.Duration) {
 	clusterTime, wall := s.process.ReadClocks()
-	s.heartbeats.isControlStalled.Store(s.isControlStalled(clusterTime))
+	s.stall.setStatus(s.isControlStalled(clusterTime), s.heartbeats.isLeaderAnswering(now))
 	for _, summary := range s.heartbeats.takeSummaries(now, wall) {
 		if !s.process.DeliverSummary(s.Self, summary) {
 			s.relayToLeader(protocol.ControlGroup, protocol.FrameHeartbeatSummary, summary)
 		}
 	}
 	s.process.FlushRelays()
-}
-
-// isControlStalled also holds while this guard lacks the cluster time, as after a restart of all.
-func (s *Server[C]) isControlStalled(now protocol.Time) bool {
-	isCurrent := func(catalogTime protocol.Time) bool { return now != 0 && now.Sub(catalogTime) < stalledCatalogAge }
-	if isCurrent(s.Catalog.Get().Time) {
-		return false
-	}
-	peers, stalledCount := s.process.ListPeers(), 1
-	for _, peer := range peers {
-		if status := s.process.GetLinkStatus(peer); isCurrent(status.CatalogTime) {
-			return false
-		} else if !status.IsSilent && !status.IsOutdated {
-			stalledCount++
-		}
-	}
-	return 2*stalledCount > len(peers)+1
 }
 
 // RouteSummaryAnswer routes the control leader's answer to a summary of the guard via.

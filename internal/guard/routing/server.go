@@ -107,6 +107,7 @@ type Server[C Conn] struct {
 	process    ServerProcess
 	leaders    atomic.Pointer[Leaders]
 	heartbeats heartbeatQueue
+	stall      stallReporter
 
 	mutex   sync.RWMutex // serializes changes of leaders, and protects the fields below
 	clients map[clientKey]*client[C]
@@ -231,7 +232,7 @@ func (s *Server[C]) HandleFrame(from *Connection[C], frame protocol.Frame, paylo
 				pong.Routes = s.listRoutes(pong.SilentPeers)
 				pong.CacheSecret, pong.HasGateway = s.getCacheSecret(), s.hasGateway()
 			}
-			pong.IsControlStalled = from.peer.Role == pki.RoleWorker && s.heartbeats.isControlStalled.Load()
+			pong.ShouldWorkerStay = from.peer.Role == pki.RoleWorker && s.stall.handlePing(from.client.key.incarnation, ping)
 			from.conn.Enqueue(protocol.FramePong, pong)
 			from.conn.Flush()
 		})

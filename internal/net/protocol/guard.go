@@ -56,6 +56,8 @@ type GuardList struct {
 	// Preferred has those of Addresses that the worker should use: the guards of one cell, and a fallback.
 	// If it is empty, all are equal.
 	Preferred []string
+	// Voters has those of Addresses that vote in the control group.
+	Voters []string
 }
 
 // Code implements codec.Codable.
@@ -63,6 +65,7 @@ func (l *GuardList) Code(c *codec.Coder) {
 	codec.BeginMessage(c)
 	codec.SliceFunc(c, &l.Addresses, codec.String)
 	codec.SliceFunc(c, &l.Preferred, codec.String)
+	codec.SliceFunc(c, &l.Voters, codec.String)
 }
 
 // Subscribe asks a guard for the catalog.
@@ -84,6 +87,8 @@ type Ping struct {
 	// MutesAnnouncements asks for no unasked Pong on this connection until the next Ping. If every guard told
 	// every gateway of an election, those packets would delay the heartbeats of all other groups.
 	MutesAnnouncements bool
+	// IsAnsweredElsewhere says that another guard has answered the sending worker's heartbeats before this one.
+	IsAnsweredElsewhere bool
 	// Profile is zero unless the sender is a gateway.
 	Profile GatewayProfile
 }
@@ -92,7 +97,7 @@ type Ping struct {
 func (p *Ping) Code(c *codec.Coder) {
 	codec.BeginMessage(c)
 	codec.Int(c, &p.Sent)
-	codec.Flags(c, &p.MutesAnnouncements)
+	codec.Flags(c, &p.MutesAnnouncements, &p.IsAnsweredElsewhere)
 	p.Profile.Code(c)
 }
 
@@ -122,9 +127,9 @@ type Pong struct {
 	CacheSecret DatedCacheSecret
 	// HasGateway says that a gateway is connected to this guard. It is false unless a guard sent the Ping.
 	HasGateway bool
-	// IsControlStalled says that a majority of the guards sees no progress of the control group, so that another guard
-	// is unlikely to answer heartbeats. It is false unless a worker sent the Ping.
-	IsControlStalled bool
+	// ShouldWorkerStay says that another guard is unlikely to answer heartbeats sooner: the control leader answers this
+	// one, or most guards see no progress of the control group. It is false unless a worker sent the Ping.
+	ShouldWorkerStay bool
 }
 
 // Code implements codec.Codable.
@@ -141,7 +146,7 @@ func (p *Pong) Code(c *codec.Coder) {
 	codec.Slice(c, &p.Leaders)
 	codec.SliceFunc(c, &p.SilentPeers, codec.Uint)
 	codec.Slice(c, &p.Routes)
-	codec.Flags(c, &p.HasGateway, &p.IsControlStalled)
+	codec.Flags(c, &p.HasGateway, &p.ShouldWorkerStay)
 	p.CacheSecret.Code(c)
 }
 

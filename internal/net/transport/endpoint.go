@@ -19,8 +19,10 @@ import (
 )
 
 const (
-	handshakeTimeout = 5 * time.Second
-	readBufferBytes  = 4096
+	dialTimeout = 5 * time.Second
+	// AcceptTimeout limits an accepted connection's handshake. In an overload, a short one would waste them all.
+	AcceptTimeout   = 30 * time.Second
+	readBufferBytes = 4096
 	// warningBurst is the count of failed handshakes that are all logged. A refused peer redials 5 times a second.
 	warningBurst = 20
 )
@@ -44,7 +46,14 @@ func NewIncarnation() protocol.Incarnation { return protocol.Incarnation(rand.Ui
 
 // Dial opens a framed connection to a node with the given role. ctx bounds only the dial.
 func (e *Endpoint) Dial(ctx context.Context, address string, role pki.Role) (*Conn, error) {
-	conn, err := e.dial(ctx, address, role, 0)
+	return e.DialWithOptions(ctx, address, role, nil)
+}
+
+// DialWithOptions is Dial, but with non-nil options it waits for a busy peer as long as that waits for it.
+func (e *Endpoint) DialWithOptions(
+	ctx context.Context, address string, role pki.Role, options *DialOptions,
+) (*Conn, error) {
+	conn, err := e.dial(ctx, address, role, 0, options)
 	if err == nil {
 		conn.startFraming()
 	}
@@ -53,17 +62,25 @@ func (e *Endpoint) Dial(ctx context.Context, address string, role pki.Role) (*Co
 
 // DialStream opens a blocking byte stream, with a non-zero label for the acceptor.
 func (e *Endpoint) DialStream(ctx context.Context, address string, role pki.Role, label uint32) (net.Conn, error) {
-	conn, err := e.dial(ctx, address, role, label)
+	conn, err := e.dial(ctx, address, role, label, nil)
 	if err != nil {
 		return nil, err
 	}
 	return conn.tls, nil
 }
 
-func (e *Endpoint) dial(ctx context.Context, address string, role pki.Role, label uint32) (*Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+func (e *Endpoint) dial(
+	ctx context.Context, address string, role pki.Role, label uint32, options *DialOptions,
+) (*Conn, error) {
+	timeout, connect := AcceptTimeout, options.connect
+	if options == nil {
+		timeout, connect = dialTimeout, func(ctx context.Context, address string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	raw, err := connect(ctx, address)
 	if err != nil {
 		return nil, err
 	}
@@ -72,12 +89,6 @@ func (e *Endpoint) dial(ctx context.Context, address string, role pki.Role, labe
 		e.watchExpiry(conn)
 	}
 	return conn, err
-}
-
-// IsHandshakeTimeout reports whether a Dial timed out after its TCP connection was established.
-func IsHandshakeTimeout(err error) bool {
-	operation, isOperation := errors.AsType[*net.OpError](err)
-	return errors.Is(err, context.DeadlineExceeded) && (!isOperation || operation.Op != "dial")
 }
 
 // Server accepts connections from nodes with the given roles.
@@ -108,7 +119,7 @@ func (e *Endpoint) Serve(ctx context.Context, listener net.Listener, server Serv
 			continue
 		}
 		handlers.Go(func() {
-			if err := e.serveConn(ctx, raw, server); err != nil {
+			if err := e.serveConn(ctx, raw, server); err != nil && !errors.Is(err, ErrDialCancelled) {
 				warnings.Do(func() { e.Logger.Warn("handshake failed", "peer", raw.RemoteAddr().String(), "error", err) })
 			}
 		})
@@ -117,8 +128,13 @@ func (e *Endpoint) Serve(ctx context.Context, listener net.Listener, server Serv
 
 // serveConn returns an error only if the handshake fails.
 func (e *Endpoint) serveConn(ctx context.Context, raw net.Conn, server Server) error {
+	handshakeContext, cancel := context.WithTimeout(ctx, AcceptTimeout)
+	if err := returnGreeting(handshakeContext, raw); err != nil {
+		cancel()
+		_ = raw.Close()
+		return err
+	}
 	_, epochEnd := e.Lineage.getLineage() // It precedes the hello, so it ends no later than the epoch sent there.
-	handshakeContext, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	conn, label, err := e.handshake(handshakeContext, raw, false, e.Credentials.ServerConfig(server.Roles...), 0)
 	cancel()
 	if err == nil && label == 0 && server.Loops[conn.Peer.Role] != nil {

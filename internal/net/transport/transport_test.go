@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -65,4 +66,21 @@ func TestOtherRolesAreRefused(t *testing.T) {
 	}
 	_, err := newEndpoint(pki.RoleGateway).Dial(t.Context(), address, pki.RoleWorker)
 	require.Error(t, err, "the server is not a worker")
+}
+
+func TestDialWithOptionsBeginsItsHandshakeOnlyIfBothFunctionsAgree(t *testing.T) {
+	address, newEndpoint := startGuard(t, func(conn *transport.Conn) { _, _, _ = conn.Read() })
+	for _, allowedCount := range []int{0, 1, 2} {
+		callCount := 0
+		shouldContinue := func() bool { callCount++; return callCount <= allowedCount }
+		conn, err := newEndpoint(pki.RoleGateway).DialWithOptions(t.Context(), address, pki.RoleGuard,
+			&transport.DialOptions{AcknowledgementTimeout: time.Second, HandleAccept: shouldContinue, HandleGreeting: shouldContinue})
+		require.Equal(t, min(allowedCount+1, 2), callCount)
+		if allowedCount < 2 {
+			require.ErrorIs(t, err, transport.ErrDialCancelled)
+		} else {
+			require.NoError(t, err)
+			conn.Close()
+		}
+	}
 }

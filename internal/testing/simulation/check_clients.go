@@ -295,6 +295,9 @@ func (c *checker) findWorker(id protocol.WorkerID) *machine {
 }
 
 func (c *checker) isGatewayImpaired(sent *attempt) bool {
+	if c.scenario.HasZoneLoss { // Only a gateway that is not ready, or dies, is excused.
+		return sent.submittedAt == 0 || sent.isLost || !sent.wasGatewayReady
+	}
 	return sent.submittedAt == 0 ||
 		c.findOutage(sent.gateway.machine, sent.submittedAt-rejoinTime, sent.submittedAt+decisionTimeout, nil) != nil
 }

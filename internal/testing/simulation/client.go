@@ -207,7 +207,7 @@ func (s *simulation) submitAttemptTo(target *gateway, of *request, kind lifecycl
 	}
 	sentAt := s.now
 	target.schedule(0, func() {
-		sent.submittedAt = s.now
+		sent.submittedAt, sent.wasGatewayReady = s.now, target.wasReady
 		target.resolveAlias(sent)
 		if target.processor != nil {
 			sent.submittedAt, sent.InputAge = sentAt, s.now-sentAt

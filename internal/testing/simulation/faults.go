@@ -31,6 +31,15 @@ func (s *simulation) startFaults() {
 			s.commonWallOffset = s.ClockStep
 		})
 	}
+	if s.RouteFault != NoRouteFault {
+		s.scheduleExternal(s.drawDuration(3*time.Second, 4*time.Second), s.startRouteFault)
+		return
+	}
+	if s.HasZoneLoss {
+		s.startZoneLoss()
+		s.startStalls()
+		return
+	}
 	switch s.Mode {
 	case NoFaults:
 		return

@@ -18,6 +18,8 @@ type gateway struct {
 	timer       *timer
 	attempts    []*attempt
 	cancelDials map[*lifecycle.Guard]func()
+	// wasReady says that /readyz would have succeeded at some time.
+	wasReady bool
 }
 
 // closedLink is the Attachment of a link that was closed while it dialed.
@@ -27,9 +29,7 @@ func (s *simulation) bootGateway(p *process) {
 	g := &gateway{process: p, cancelDials: map[*lifecycle.Guard]func(){}}
 	config := lifecycle.Config{Incarnation: p.incarnation, DecisionTimeout: decisionTimeout, Routing: s.Routing,
 		FlushInterval: 2 * time.Millisecond, MaxWorkerLinks: s.MaxWorkerLinks, Name: p.name}
-	for _, other := range s.machines[roleGuard] {
-		config.Guards = append(config.Guards, other.name)
-	}
+	config.Guards = s.listGuardNames()
 	s.gateways[p.index], g.lifecycle = g, lifecycle.New(config, g)
 	g.lifecycle.Workers.SetStreamGap(time.Duration(p.index%2) * 80 * time.Millisecond) // Every other gateway is busy.
 	g.timer = p.newTimer(func() { g.step(func(time.Duration) {}) })
@@ -49,6 +49,8 @@ func (g *gateway) step(call func(now time.Duration)) {
 	now := g.readMonotonic()
 	call(now)
 	g.timer.shorten(g.lifecycle.Advance(now) - now)
+	g.wasReady = g.wasReady || g.lifecycle.HasStarted() && g.lifecycle.IsRegistered() &&
+		lifecycle.IsCatalogFresh(g.lifecycle.GetCatalog(), g.lifecycle.GetClusterTime(now))
 }
 
 // MaintainGuard implements lifecycle.Output.

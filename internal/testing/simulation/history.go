@@ -62,6 +62,7 @@ type attempt struct {
 	variant                 uint32
 	gateway                 *gateway
 	submittedAt, finishedAt time.Duration
+	wasGatewayReady         bool // when it was submitted
 	isLost                  bool // its gateway died
 	isDisconnected          bool // its client left
 	leftAt                  time.Duration

@@ -75,6 +75,11 @@ type Scenario struct {
 	// HasControlPartition replaces the failures of single guards with one partition of the control leader from
 	// all non-voters. It requires a mode that keeps a majority.
 	HasControlPartition bool
+	// HasZoneLoss replaces all faults with the outage of one zone, and stalls of up to MaxStall on every machine.
+	HasZoneLoss bool
+	MaxStall    time.Duration
+	// RouteFault, unless NoRouteFault, replaces all faults too.
+	RouteFault RouteFault
 	// GatewayOutage, unless 0, is the duration of one pause or isolation of all gateways but the first.
 	GatewayOutage time.Duration
 	// LeaderFailureAt, unless 0, is when the first shard's leader is paused; see DrawElectionScenario.

@@ -153,6 +153,13 @@ func (s *simulation) addMachines(kind role, prefix string, count int, boot func(
 	}
 }
 
+func (s *simulation) listGuardNames() (names []string) {
+	for _, listed := range s.machines[roleGuard] {
+		names = append(names, listed.name)
+	}
+	return names
+}
+
 func (s *simulation) startMachines(kind role) {
 	for _, started := range s.machines[kind] {
 		started.start()

@@ -31,13 +31,18 @@ var (
 )
 
 // runSeeds runs the scenarios of the selected seeds, and returns the sums of their results.
-func runSeeds(t *testing.T, drawScenario func(seed uint64) simulation.Scenario) (total simulation.Result) {
+func runSeeds(t *testing.T, drawScenario func(seed uint64) simulation.Scenario) simulation.Result {
+	t.Helper()
+	return runSeedCount(t, *seedCount, drawScenario)
+}
+
+func runSeedCount(t *testing.T, count uint64, drawScenario func(uint64) simulation.Scenario) (total simulation.Result) {
 	t.Helper()
 	defer debug.SetGCPercent(debug.SetGCPercent(800)) // The live heap is a few megabytes for each core.
 	var mutex sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 		group.Go(func() error {
 			scenario := drawScenario(seed)
 			if *trace {
@@ -55,7 +60,7 @@ func runSeeds(t *testing.T, drawScenario func(seed uint64) simulation.Scenario) 
 		})
 	}
 	require.NoError(t, group.Wait())
-	t.Logf("%d seeds: %+v", *seedCount, total)
+	t.Logf("%d seeds: %+v", count, total)
 	return total
 }
 
@@ -103,6 +108,23 @@ func TestSchedulingThatOverlapsEveryStep(t *testing.T) {
 		drawn.OverlapItems = 1
 		return drawn
 	})
+}
+
+// runLargeSeeds is runSeeds for scenarios that cost as much as 40 small ones.
+func runLargeSeeds(t *testing.T, drawScenario func(seed uint64) simulation.Scenario) simulation.Result {
+	t.Helper()
+	return runSeedCount(t, (*seedCount+39)/40, drawScenario)
+}
+
+func TestZoneLossWithManyCellsMissesNoFloor(t *testing.T) {
+	total := runLargeSeeds(t, func(seed uint64) simulation.Scenario {
+		return simulation.DrawZoneLossScenario(seed, 300*time.Millisecond)
+	})
+	assert.Greater(t, total.FloorAttempts, total.Requests/3)
+}
+
+func TestWorkerWithAnyRouteToControlKeepsItsLease(t *testing.T) {
+	runLargeSeeds(t, simulation.DrawRouteFaultScenario)
 }
 
 func TestStepOfClusterTimeUnderLoad(t *testing.T) {

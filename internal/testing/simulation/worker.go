@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/net/transport"
 	"github.com/floorguard/floorguard/internal/worker/core"
 	"github.com/floorguard/floorguard/internal/worker/guardlink"
 )
@@ -20,14 +21,17 @@ type worker struct {
 	timer     *timer
 	running   map[*execution]bool
 	// dispatched lists the assignments that have arrived, for NoFence.
-	dispatched    map[[2]uint64]bool
-	selector      *guardlink.Selector[*socket]
-	selectorTimer *timer
+	dispatched     map[[2]uint64]bool
+	selector       *guardlink.Selector[*socket]
+	selectorTimer  *timer
+	guardDirectory *guardlink.Directory
 }
 
 func (s *simulation) bootWorker(p *process) {
 	w := &worker{process: p, running: map[*execution]bool{}, dispatched: map[[2]uint64]bool{}}
-	w.selector = guardlink.NewSelector(p.readMonotonic(), s.GuardCount, s.random.IntN(s.GuardCount), (*socket).Close)
+	w.selector = guardlink.NewSelector(p.readMonotonic(), (*socket).Close)
+	w.guardDirectory = guardlink.NewDirectory(s.listGuardNames(), s.random.Uint64())
+	w.selector.SetGuards(p.readMonotonic(), w.guardDirectory.IndexGuards(new(protocol.GuardList)))
 	w.wallStart = origin.Add(s.drawDuration(-10*time.Minute, 10*time.Minute))
 	limits := core.NewDefaultLimits()
 	limits.MinReportingJobs = 0 // The simulated workers are too small to reach the default.
@@ -147,36 +151,42 @@ func (w *worker) scheduleSelector() {
 }
 
 func (w *worker) tickSelector() {
+	for _, index := range w.selector.BeginDials(w.readMonotonic()) {
+		options := &transport.DialOptions{
+			AcknowledgementTimeout: guardlink.AcknowledgementTimeout,
+			HandleAccept:           func() bool { return w.selector.HandleAccept(w.readMonotonic(), index) },
+			HandleGreeting:         func() bool { return w.selector.HandleGreeting(w.readMonotonic(), index) },
+		}
+		w.dialWithOptions(w.machines[roleGuard][index], options, func(connected *socket) { w.serveGuard(index, connected) })
+	}
 	if w.selector.IsResendDue(w.readMonotonic()) {
 		w.sendHeartbeats()
-	}
-	if index, isDue := w.selector.BeginDial(w.readMonotonic()); isDue {
-		w.dial(w.machines[roleGuard][index], dialTimeout, func(connected *socket) { w.serveGuard(index, connected) })
 	}
 	w.scheduleSelector()
 }
 
 func (w *worker) serveGuard(index int, connected *socket) {
 	if connected == nil {
-		w.selector.HandleDialFailure(w.readMonotonic(), index, false)
+		w.selector.HandleDialFailure(index)
 		return
 	}
 	session := core.NewSession(connected)
 	connected.onFrame = func(frame protocol.Frame, payload []byte) {
 		if frame == protocol.FramePong {
-			w.selector.HandlePong(w.readMonotonic(), index, connected, decode[protocol.Pong](payload).IsControlStalled)
+			w.selector.HandlePong(w.readMonotonic(), index, connected, decode[protocol.Pong](payload).ShouldWorkerStay)
+			w.scheduleSelector()
 			return
 		}
 		if frame == protocol.FrameGuardList {
-			var preferred []int
-			for _, address := range decode[protocol.GuardList](payload).Preferred {
-				preferred = append(preferred, w.machinesByName[address].index)
-			}
-			w.selector.SetPreferredGuards(w.readMonotonic(), preferred, w.random.IntN(max(len(preferred), 1)))
+			w.selector.SetGuards(w.readMonotonic(), w.guardDirectory.IndexGuards(decode[protocol.GuardList](payload)))
 			return
 		}
-		if w.selector.HandleAnswer(index, connected) {
+		isAnswering, abandoned := w.selector.HandleAnswer(index, connected)
+		if isAnswering {
 			w.host.GuardSession = session
+		}
+		for _, other := range abandoned {
+			other.Send(protocol.FramePing, &protocol.Ping{IsAnsweredElsewhere: true})
 		}
 		w.scheduleSelector()
 		w.step(func(now protocol.Time) {
@@ -191,6 +201,6 @@ func (w *worker) serveGuard(index int, connected *socket) {
 		w.scheduleSelector()
 	}
 	if w.selector.HandleConnect(w.readMonotonic(), index, connected) {
-		w.sendHeartbeatsTo([]*socket{connected}, false)
+		w.sendHeartbeatsTo([]*socket{connected}, true)
 	}
 }

@@ -1,15 +1,22 @@
 // Package guardlink chooses the guards that carry a worker process's heartbeats. It is a
 // deterministic state machine: the caller dials, sends and reads the monotonic clock.
+//
+// A worker must try other guards when its answers are late, and that must not keep busy guards busy. So a dial begins
+// with a greeting, which costs about as much as a heartbeat, and only a guard that returns it promptly gets a
+// handshake. The connection then stays open as a standby, and a silent guard gets no further dial or heartbeat.
 package guardlink
 
 import (
 	"cmp"
-	"slices"
 	"time"
 )
 
 const (
-	// answerTimeout is how long heartbeats may be unanswered before other guards are dialed.
+	// AcknowledgementTimeout is how long the peer's kernel may leave output unacknowledged before the caller's kernel
+	// closes the connection. A busy guard acknowledges, and retransmissions to an unreachable one would back off.
+	AcknowledgementTimeout = time.Second
+
+	// answerTimeout is how long heartbeats may be unanswered before other guards are tried.
 	answerTimeout = 250 * time.Millisecond
 	// electionTimeout replaces answerTimeout while the guard returns pongs. It covers an election of
 	// the control leader, so that one does not make every worker dial.
@@ -18,104 +25,124 @@ const (
 	resendDelay = 110 * time.Millisecond
 	// redialDelay is the time from the loss of the answering connection to the next dial.
 	redialDelay = 20 * time.Millisecond
-	// dialInterval is the time between two dials while no guard answers.
-	dialInterval = 80 * time.Millisecond
-	// dialTimeout is the time after which an unfinished dial no longer prevents another to the same guard.
-	dialTimeout = time.Second
-	// silenceTimeout closes a connection that returns neither answers nor pongs. Its guard
-	// may have restarted, or its retransmissions may have backed off.
-	silenceTimeout = 700 * time.Millisecond
+	// maxUnansweredPings on a connection stop its heartbeats until its next frame.
+	maxUnansweredPings = 2
+	// silenceTimeout closes a silent connection whose output is acknowledged, as by a proxy.
+	silenceTimeout = 8 * time.Second
+	// standbyRetention is how long the standby connections stay open after the last search.
+	standbyRetention = time.Minute
 )
 
-// Selector keeps one connection while that is answered. Otherwise it connects to every guard, or to a bounded
-// set of them, so that a control leader receives the heartbeats if any of them can reach it. It then keeps the
-// connection that is answered first. C identifies a connection, and its zero value is none.
+// Selector sends heartbeats on one connection while that is answered. Otherwise it searches (search.go), and then uses
+// the connection that is answered first. C identifies a connection, and its zero value is none.
 type Selector[C comparable] struct {
 	closeConn func(C)
 	guards    []guardState[C]
-	// Each dialInterval has one dial from each rotation. Configured guards may have been replaced, and discovered ones
-	// may be unreachable from this machine, so neither kind waits for the other.
-	configured, discovered rotation
-	isDiscoveredNext       bool
-	preference
+	// answeredIndex is the guard of the last answer, or -1.
+	answeredIndex int
+	search
 	isAwaitingAnswer bool
 	// The fields below are valid while isAwaitingAnswer. resendAt is 0 unless a resend is scheduled.
-	awaitingSince, nextDialAt, resendAt time.Duration
-	hasDialed                           bool
+	awaitingSince, resendAt time.Duration
 }
 
-// rotation lists indexes of Selector.guards that are dialed in turn, starting at position next.
-type rotation struct {
-	indexes []int
-	next    int
-}
+type phase uint8
+
+const (
+	phaseIdle phase = iota
+	// phaseConnecting ends with TCP's handshake, which a busy or paused guard's kernel completes.
+	phaseConnecting
+	phaseGreeting
+	phaseHandshaking
+	phaseConnected
+)
 
 type guardState[C comparable] struct {
-	conn         C
-	isConnected  bool
-	silentSince  time.Duration // valid while isAwaitingAnswer
-	dialingUntil time.Duration
+	phase phase
+	conn  C
+	// dialedAt and acceptedAt began phaseConnecting and phaseGreeting.
+	dialedAt, acceptedAt time.Duration
+	// isBusy says that the greeting of its last dial was late.
+	isBusy bool
+	// isActive says that the guard gets heartbeats, whenever it is connected.
+	isActive            bool
+	unansweredPingCount int
+	// silentSince is the time of the oldest unanswered ping, and pingedAt that of the last ping.
+	silentSince, pingedAt time.Duration
 }
 
-func (g *guardState[C]) isSilent(now time.Duration) bool { return now-g.silentSince > silenceTimeout }
-
-// NewSelector returns a Selector whose first dial is due, and goes to the guard at firstIndex.
-func NewSelector[C comparable](now time.Duration, guardCount, firstIndex int, closeConn func(C)) *Selector[C] {
-	configured := rotation{next: firstIndex}
-	for index := range guardCount {
-		configured.indexes = append(configured.indexes, index)
-	}
-	return &Selector[C]{closeConn: closeConn, guards: make([]guardState[C], guardCount), configured: configured,
-		isAwaitingAnswer: true, nextDialAt: now, preference: preference{answeredIndex: -1, moveIndex: -1}}
+func (g *guardState[C]) isWritable() bool {
+	return g.phase == phaseConnected && g.unansweredPingCount < maxUnansweredPings
 }
 
-// SetDiscoveredGuards replaces the guards to dial besides the configured ones, and retains indexes. Each index is at
-// least the guardCount of NewSelector. An open connection stays open.
-func (s *Selector[C]) SetDiscoveredGuards(indexes []int) {
-	s.discovered = rotation{indexes: indexes}
-	for len(indexes) > 0 && len(s.guards) <= slices.Max(indexes) {
-		s.guards = append(s.guards, guardState[C]{})
+func (g *guardState[C]) isResponding(now time.Duration) bool {
+	return g.phase == phaseConnected && (g.unansweredPingCount == 0 || now-g.silentSince < resendDelay)
+}
+
+func (g *guardState[C]) recordPing(now time.Duration) {
+	g.pingedAt = now
+	if g.unansweredPingCount++; g.unansweredPingCount == 1 {
+		g.silentSince = now
 	}
+}
+
+// NewSelector returns a Selector whose first dial is due. SetGuards must follow.
+func NewSelector[C comparable](now time.Duration, closeConn func(C)) *Selector[C] {
+	s := &Selector[C]{closeConn: closeConn, answeredIndex: -1, search: search{moveIndex: -1}}
+	s.awaitAnswer(now, 0)
+	return s
 }
 
 // BeginHeartbeats returns the connections on which to send the next heartbeats, and whether a ping
 // goes with them. A pong shows that a connection works while there is no control leader to answer.
 func (s *Selector[C]) BeginHeartbeats(now time.Duration) (conns []C, shouldPing bool) {
+	isResend := s.IsResendDue(now)
 	shouldPing = s.isAwaitingAnswer
 	if !s.isAwaitingAnswer {
+		s.closeExpiredStandbys(now)
 		s.awaitAnswer(now, answerTimeout)
 	}
 	s.resendAt = now + resendDelay
 	if s.resendAt > s.awaitingSince+electionTimeout {
 		s.resendAt = 0
 	}
-	for _, guard := range s.guards {
-		if guard.isConnected {
+	for index := range s.guards {
+		if guard := &s.guards[index]; guard.isActive && guard.isWritable() && (!isResend || now-guard.pingedAt >= resendDelay) {
 			conns = append(conns, guard.conn)
+			if shouldPing {
+				guard.recordPing(now)
+			}
 		}
 	}
 	return conns, shouldPing
 }
 
-func (s *Selector[C]) awaitAnswer(now, dialDelay time.Duration) {
-	s.isAwaitingAnswer = true
-	s.awaitingSince = now
-	s.nextDialAt = now + dialDelay
-	s.resendAt = 0
-	s.hasDialed = false
-	s.slowdown -= s.slowdown / slowdownDecayDivisor
-	s.searchFrom = s.nextDialAt + searchDelay
-	for index := range s.guards {
-		s.guards[index].silentSince = now
+func (s *Selector[C]) awaitAnswer(now, searchDelay time.Duration) {
+	s.isAwaitingAnswer, s.awaitingSince, s.resendAt = true, now, 0
+	s.restart(now + searchDelay)
+}
+
+func (s *Selector[C]) closeExpiredStandbys(now time.Duration) {
+	for index, guard := range s.guards {
+		if !guard.isActive && now-s.triedAt >= standbyRetention {
+			s.disconnect(index)
+		}
 	}
 }
 
-// GetNextDeadline returns when to call IsResendDue and BeginDial, if at all.
+func (s *Selector[C]) disconnect(index int) {
+	if guard := &s.guards[index]; guard.phase == phaseConnected {
+		s.closeConn(guard.conn)
+		*guard = guardState[C]{isActive: guard.isActive}
+	}
+}
+
+// GetNextDeadline returns when to call BeginDials and then IsResendDue, if at all.
 func (s *Selector[C]) GetNextDeadline() (at time.Duration, isScheduled bool) {
 	if !s.isAwaitingAnswer {
 		return s.nextMoveAt, s.isAway()
 	}
-	return min(s.nextDialAt, cmp.Or(s.resendAt, s.nextDialAt)), true
+	return min(s.nextRoundAt, cmp.Or(s.resendAt, s.nextRoundAt)), true
 }
 
 // IsResendDue reports whether the caller must send heartbeats before the next regular ones.
@@ -123,125 +150,64 @@ func (s *Selector[C]) IsResendDue(now time.Duration) bool {
 	return s.isAwaitingAnswer && s.resendAt != 0 && now >= s.resendAt
 }
 
-// BeginDial returns the index of a guard to dial, if a dial is due. HandleConnect or HandleDialFailure must follow.
-func (s *Selector[C]) BeginDial(now time.Duration) (index int, isDue bool) {
-	if !s.isAwaitingAnswer {
-		return s.beginMove(now)
-	} else if now < s.nextDialAt {
-		return 0, false
+// HandleDialFailure takes the failure or the cancellation of a dial to the guard at index.
+func (s *Selector[C]) HandleDialFailure(index int) { s.guards[index].phase = phaseIdle }
+
+// HandleConnect takes a dialed connection, and reports whether the caller sends heartbeats and a ping on it.
+func (s *Selector[C]) HandleConnect(now time.Duration, index int, conn C) (shouldSend bool) {
+	guard := &s.guards[index]
+	guard.phase, guard.conn = phaseConnected, conn
+	if guard.isActive {
+		guard.recordPing(now)
 	}
-	s.nextDialAt, s.hasDialed = now+dialInterval, true
-	for index, guard := range s.guards {
-		// With preferred guards, a silent connection stays open until it is replaced, since its guard may only be busy.
-		if len(s.preferred.indexes) == 0 && guard.isSilent(now) {
-			s.disconnect(index)
-		}
-	}
-	if s.answeredIndex < 0 && now < s.startDialAt {
-		return 0, false
-	}
-	if len(s.preferred.indexes) > 0 {
-		return s.beginBoundedDial(now)
-	}
-	candidates := &s.configured
-	if s.isDiscoveredNext {
-		candidates, s.isDiscoveredNext = &s.discovered, false
-	} else if len(s.discovered.indexes) > 0 {
-		s.nextDialAt, s.isDiscoveredNext = now, true
-	}
-	return s.beginNextDial(now, candidates, nil)
+	return guard.isActive
 }
 
-// beginNextDial returns the next of candidates that is not in excluded, and has no working connection or dial.
-func (s *Selector[C]) beginNextDial(now time.Duration, candidates *rotation, excluded []int) (index int, found bool) {
-	for range candidates.indexes {
-		index = candidates.indexes[candidates.next%len(candidates.indexes)]
-		candidates.next++
-		guard := &s.guards[index]
-		if (!guard.isConnected || guard.isSilent(now)) && now >= guard.dialingUntil && !slices.Contains(excluded, index) {
-			guard.dialingUntil = now + dialTimeout
-			s.slowStart(now)
-			return index, true
-		}
-	}
-	return 0, false
-}
-
-// HandleDialFailure takes the failure of a dial to the guard at index.
-// isHandshakeTimeout says that TCP had connected.
-func (s *Selector[C]) HandleDialFailure(now time.Duration, index int, isHandshakeTimeout bool) {
-	dialedAt := s.guards[index].dialingUntil - dialTimeout
-	s.guards[index].dialingUntil = 0
-	if isHandshakeTimeout {
-		s.recordFailedHandshake(now, index)
-	}
-	if now-dialedAt > dialInterval { // The guard has not refused it, and may be too busy.
+// HandlePong takes a pong on a connection to the guard at index, with its ShouldWorkerStay.
+func (s *Selector[C]) HandlePong(now time.Duration, index int, conn C, shouldStay bool) {
+	guard := &s.guards[index]
+	if guard.conn != conn {
 		return
 	}
-	s.startDialAt, s.startInterval = 0, s.startInterval/2
-	if s.isPreferred(index) {
-		s.preferredBudget.refund()
-	} else {
-		s.searchBudget.refund()
+	if guard.isActive && !guard.isWritable() {
+		s.resendAt = now
 	}
-}
-
-// HandleConnect takes a dialed connection, and reports whether it is kept. If so, the caller sends heartbeats on it.
-func (s *Selector[C]) HandleConnect(now time.Duration, index int, conn C) bool {
-	s.recordHandshake(now - (s.guards[index].dialingUntil - dialTimeout))
-	s.guards[index].dialingUntil = 0
-	if !s.isAwaitingAnswer && (index != s.moveIndex || !s.isAway()) {
-		s.closeConn(conn)
-		return false
-	}
-	if !s.isPreferred(index) {
-		s.limitSearchConns()
-	}
-	s.disconnect(index)
-	s.guards[index] = guardState[C]{conn: conn, isConnected: true, silentSince: now}
-	return true
-}
-
-func (s *Selector[C]) disconnect(index int) {
-	if guard := &s.guards[index]; guard.isConnected {
-		s.closeConn(guard.conn)
-		*guard = guardState[C]{dialingUntil: guard.dialingUntil}
-	}
-}
-
-// HandlePong takes a pong on a connection to the guard at index, with its IsControlStalled.
-func (s *Selector[C]) HandlePong(now time.Duration, index int, conn C, isControlStalled bool) {
-	if s.guards[index].conn != conn {
+	guard.unansweredPingCount = 0
+	if !guard.isActive || !s.isAwaitingAnswer {
 		return
 	}
-	s.guards[index].silentSince = now
-	if isControlStalled {
-		s.stalledUntil = now + stallValidity
+	// While the last answering guard responds, only its advice counts, since it may have made this worker a probe.
+	if index == s.answeredIndex || s.answeredIndex < 0 || !s.guards[s.answeredIndex].isResponding(now) {
+		s.recordAdvice(now, index, shouldStay)
 	}
-	if !s.hasDialed {
-		s.nextDialAt = s.awaitingSince + electionTimeout
+	if s.roundCount == 0 {
+		s.nextRoundAt = max(s.nextRoundAt, s.awaitingSince+electionTimeout)
 	}
 }
 
-// HandleAnswer takes an answer on a connection to the guard at index, and reports whether that connection is kept.
-func (s *Selector[C]) HandleAnswer(index int, conn C) bool {
-	if s.guards[index].conn != conn {
-		return false
+// HandleAnswer takes an answer on a connection to the guard at index, and reports whether that connection is now the
+// answering one. Each of abandoned gets a ping with IsAnsweredElsewhere.
+func (s *Selector[C]) HandleAnswer(index int, conn C) (isAnswering bool, abandoned []C) {
+	guard := &s.guards[index]
+	if guard.conn != conn {
+		return false, nil
 	}
-	for other := range s.guards {
-		if other != index && (other != s.moveIndex || s.isPreferred(index)) {
-			s.disconnect(other)
-		}
+	guard.unansweredPingCount = 0
+	if !guard.isActive {
+		return false, nil
 	}
-	if s.isAwaitingAnswer && !s.hasDialed {
-		s.busyUntil = 0
-	}
-	s.restoreBursts()
-	s.isAwaitingAnswer, s.answeredIndex = false, index
 	if s.isPreferred(index) {
 		s.moveIndex, s.moveInterval = -1, minMoveInterval
 	}
-	return true
+	for otherIndex := range s.guards {
+		if other := &s.guards[otherIndex]; other.isActive && otherIndex != index && otherIndex != s.moveIndex {
+			if other.isActive = false; other.isWritable() && index != s.answeredIndex {
+				abandoned = append(abandoned, other.conn)
+			}
+		}
+	}
+	s.isAwaitingAnswer, s.answeredIndex = false, index
+	return true, abandoned
 }
 
 // HandleClose takes the end of a connection to the guard at index.
@@ -250,12 +216,14 @@ func (s *Selector[C]) HandleClose(now time.Duration, index int, conn C) {
 		return
 	}
 	s.disconnect(index)
-	s.stalledUntil, s.busyUntil = 0, 0 // The guards may have restarted, so the backoff is out of date.
-	s.restoreBursts()
-	if !s.isAwaitingAnswer && index != s.answeredIndex { // A move has failed.
-		return
-	} else if !s.isAwaitingAnswer {
+	if index == s.stayIndex {
+		s.stayUntil = 0
+	}
+	switch {
+	case index != s.answeredIndex:
+	case s.isAwaitingAnswer:
+		s.nextRoundAt = min(s.nextRoundAt, now+redialDelay)
+	default:
 		s.awaitAnswer(now, redialDelay)
 	}
-	s.nextDialAt = min(s.nextDialAt, now+redialDelay)
 }
