@@ -18,7 +18,6 @@ import (
 	"github.com/floorguard/floorguard/internal/cli/clusterfile"
 	"github.com/floorguard/floorguard/internal/guard/admin"
 	"github.com/floorguard/floorguard/internal/net/pki"
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
 	"github.com/floorguard/floorguard/internal/testing/testsupport"
 )
 
@@ -163,27 +162,35 @@ func TestConcurrentAdditionsOfGuardsAllFinish(t *testing.T) {
 }
 
 func TestGatewayRestartsAfterItsConfiguredGuardsAreReplaced(t *testing.T) {
-	const reason = "the restarted gateway found no guard"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		c, _ := startDeployedCluster(t)
-		gateway := *c.file.FindNode("gateway-2")
-		restartGateway := func() {
-			_ = c.processes[gateway.Name].command.Process.Kill()
-			_ = c.processes[gateway.Name].wait()
-			c.processes[gateway.Name] = startProcess(t, "gateway", "--name", gateway.Name, "--guards", c.addresses[4],
-				"--listen", c.addresses[14], "--ops-listen", c.addresses[15],
-				"--credentials", filepath.Join(c.directory, "gateway", "credentials"))
-		}
-		restartGateway()
-		require.Eventually(t, func() bool { return isReady(gateway) }, waitTimeout, pollInterval)
-		c.requireSuccess("cert", "issue", "--role", "guard", "--name", "guard-4")
-		c.startGuard(4, "--peers", c.addresses[0])
-		c.requireSuccess("member", "add", c.formatMember(4))
-		c.requireSuccess("member", "remove", "guard-3")
-		require.NoError(t, c.processes["guard-3"].command.Process.Kill())
-		restartGateway()
-		require.Eventually(t, func() bool { return isReady(gateway) }, 5*time.Second, pollInterval, reason)
-	})
+	c, _ := startDeployedCluster(t)
+	gateway := *c.file.FindNode("gateway-2")
+	restartGateway := func() {
+		_ = c.processes[gateway.Name].command.Process.Kill()
+		_ = c.processes[gateway.Name].wait()
+		c.processes[gateway.Name] = startProcess(t, "gateway", "--name", gateway.Name, "--guards", c.addresses[4],
+			"--listen", c.addresses[14], "--ops-listen", c.addresses[15],
+			"--credentials", filepath.Join(c.directory, "gateway", "credentials"))
+	}
+	restartWorker := func() {
+		_ = c.processes["worker-1"].command.Process.Kill()
+		_ = c.processes["worker-1"].wait()
+		c.processes["worker-1"] = startProcess(t, "worker", "--name", "worker-1", "--guards", c.addresses[4],
+			"--listen", c.addresses[16], "--model", "sim", "--slots", "64", "--capacity-rps", "1000",
+			"--credentials", filepath.Join(c.directory, "worker", "credentials"))
+		require.Eventually(t, func() bool { return strings.Contains(c.processes["worker-1"].readOutput(), "lease granted") },
+			waitTimeout, pollInterval)
+	}
+	restartWorker()
+	restartGateway()
+	require.Eventually(t, func() bool { return isReady(gateway) }, waitTimeout, pollInterval)
+	c.requireSuccess("cert", "issue", "--role", "guard", "--name", "guard-4")
+	c.startGuard(4, "--peers", c.addresses[0])
+	c.requireSuccess("member", "add", c.formatMember(4))
+	c.requireSuccess("member", "remove", "guard-3")
+	require.NoError(t, c.processes["guard-3"].command.Process.Kill())
+	restartGateway()
+	require.Eventually(t, func() bool { return isReady(gateway) }, 5*time.Second, pollInterval)
+	restartWorker()
 }
 
 func TestRunningNodesKeepDiscoveredGuardsThroughRestores(t *testing.T) {

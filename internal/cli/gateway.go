@@ -9,6 +9,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/gateway"
 	"github.com/floorguard/floorguard/internal/gateway/lifecycle"
+	"github.com/floorguard/floorguard/internal/net/guardcache"
 	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
@@ -126,7 +127,9 @@ func newGatewayCommand() *cobra.Command {
 		config.Logger = environment.Logger
 		config.Ops = environment.Ops
 		config.Name, config.EnableFaultInjection = environment.Name, environment.EnableFaultInjection
-		config.DiscoveredGuards = getDiscoveredGuards()
+		config.GuardCache = guardcache.Open(config.Credentials.GetClusterID(), config.Guards, config.Logger)
+		defer config.GuardCache.Close()
+		config.DiscoveredGuards = config.GuardCache.Merge(getDiscoveredGuards())
 		if config.Unreported, err = getUnreportedCounts(); err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/floorguard/floorguard/internal/net/guardcache"
 	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/net/transport"
 	"github.com/floorguard/floorguard/internal/worker"
@@ -140,6 +141,9 @@ func newWorkerCommand() *cobra.Command {
 			config.Handover, _ = errors.AsType[*worker.Handover](node.RestartCause)
 			config.ResumesShutdown = ctx.Err() != nil && newEpoch.IsRestartRequired
 		}
+		config.GuardCache = guardcache.Open(config.Credentials.GetClusterID(), config.Guards, config.Logger)
+		defer config.GuardCache.Close()
+		config.DiscoveredGuards = config.GuardCache.Merge(config.DiscoveredGuards)
 		return worker.Run(ctx, config)
 	})
 	return command

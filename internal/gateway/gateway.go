@@ -28,6 +28,7 @@ import (
 	"github.com/floorguard/floorguard/internal/gateway/lifecycle"
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/eventloop"
+	"github.com/floorguard/floorguard/internal/net/guardcache"
 	"github.com/floorguard/floorguard/internal/net/ops"
 	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -71,8 +72,9 @@ type Config struct {
 	RequestedCell *protocol.ShardID
 	// Guards are guard addresses; the others are found in the catalog.
 	Guards []string
-	// DiscoveredGuards is transport.NewEpochError.DiscoveredGuards of the previous run, if any.
+	// DiscoveredGuards is transport.NewEpochError.DiscoveredGuards of the previous run, and those of GuardCache.
 	DiscoveredGuards []string
+	GuardCache       *guardcache.Cache // optional
 	Credentials      *pki.Credentials
 	Versions         *transport.VersionTracker // optional
 	Logger           *slog.Logger

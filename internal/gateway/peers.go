@@ -131,7 +131,11 @@ func (g *gateway) readGuardFrames(guard *lifecycle.Guard, conn *transport.Conn) 
 			var change catalog.Change
 			if err = codec.Decode(payload, &change); err == nil {
 				g.machine.Guards.HandleCatalog(now, guard, &change, frame == protocol.FrameCatalogSnapshot)
-				g.view.Store(g.view.Load().withCatalog(g.machine.GetCatalog(), g.memory))
+				previous, current := g.view.Load(), g.machine.GetCatalog()
+				if !catalog.IsSameList(previous.catalog.Members, current.Members) {
+					g.config.GuardCache.Update(current.ListMemberAddresses())
+				}
+				g.view.Store(previous.withCatalog(current, g.memory))
 			}
 		default: // a frame of a later release
 		}

@@ -7,13 +7,15 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/floorguard/floorguard/internal/base/statedirectory"
 )
 
 // prepareWatermarkDirectory returns the configured or the default directory, once it exists and is writable.
 func prepareWatermarkDirectory(config *Config, genesis uint64) (directory string, err error) {
 	if directory = config.WatermarkDirectory; directory == "" {
-		directory, err = findStateDirectory()
-		directory = filepath.Join(directory, "floorguard", "watermarks", fmt.Sprintf("%016x-%s", genesis, config.Name))
+		directory, err = statedirectory.Find("watermarks")
+		directory = filepath.Join(directory, fmt.Sprintf("%016x-%s", genesis, config.Name))
 	}
 	if err == nil {
 		err = os.MkdirAll(directory, 0o700)
@@ -33,14 +35,4 @@ func prepareWatermarkDirectory(config *Config, genesis uint64) (directory string
 			"directory outside it", directory, config.DataDirectory)
 	}
 	return directory, errors.Join(dataError, watermarkError, err)
-}
-
-// findStateDirectory returns $XDG_STATE_HOME or its default. That is on the machine's own disk, so the rollback of
-// a data volume leaves it unchanged.
-func findStateDirectory() (string, error) {
-	if directory := os.Getenv("XDG_STATE_HOME"); directory != "" {
-		return directory, nil
-	}
-	home, err := os.UserHomeDir()
-	return filepath.Join(home, ".local", "state"), err
 }

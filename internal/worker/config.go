@@ -9,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/floorguard/floorguard/internal/net/eventloop"
+	"github.com/floorguard/floorguard/internal/net/guardcache"
 	"github.com/floorguard/floorguard/internal/net/ops"
 	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -31,8 +32,9 @@ type Config struct {
 	Count  int
 	Listen string
 	Guards []string
-	// DiscoveredGuards is transport.NewEpochError.DiscoveredGuards of the previous run, if any.
+	// DiscoveredGuards is transport.NewEpochError.DiscoveredGuards of the previous run, and those of GuardCache.
 	DiscoveredGuards []string
+	GuardCache       *guardcache.Cache // optional
 	// Handover is the error of the previous run, if any.
 	Handover *Handover
 	// ResumesShutdown is set if a new epoch interrupted a shutdown that waits for clients. Run then accepts no job, and

@@ -165,6 +165,7 @@ func (s *heartbeatSender) serveGuard(ctx context.Context, index int, address str
 		case protocol.FrameGuardList:
 			var list protocol.GuardList
 			if err = codec.Decode(payload, &list); err == nil {
+				s.agent.config.GuardCache.Update(list.Addresses)
 				postEvent(func() { s.handleGuardList(list) })
 			}
 		default:

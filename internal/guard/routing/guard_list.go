@@ -26,11 +26,11 @@ func (s *Server[C]) announceGuards(to *Connection[C]) {
 // other guard. Rendezvous hashing spreads the processes evenly, and moves few of them when a cell is added or removed.
 // The cell of a worker's slots would not do: it changes with demand, up to ten times a second.
 func BuildGuardList(current *catalog.Catalog, process protocol.Incarnation) *protocol.GuardList {
-	list := new(protocol.GuardList)
+	list := &protocol.GuardList{Addresses: current.ListMemberAddresses()}
 	var members []protocol.MemberID
 	for _, member := range current.Members {
 		if !member.Removed {
-			members, list.Addresses = append(members, member.ID), append(list.Addresses, member.Address)
+			members = append(members, member.ID)
 		}
 		if !member.Removed && member.ControlVoter {
 			list.Voters = append(list.Voters, member.Address)

@@ -409,6 +409,16 @@ func (c *Catalog) Snapshot() *Change {
 	}
 }
 
+// ListMemberAddresses returns the addresses of the members that are not removed.
+func (c *Catalog) ListMemberAddresses() (addresses []string) {
+	for _, member := range c.Members {
+		if !member.Removed {
+			addresses = append(addresses, member.Address)
+		}
+	}
+	return addresses
+}
+
 // IsSameList reports whether two catalogs share a list, which is then unchanged.
 func IsSameList[T any](a, b []T) bool { return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0]) }
 

@@ -49,7 +49,7 @@ func (g *gateway) step(call func(now time.Duration)) {
 	now := g.readMonotonic()
 	call(now)
 	g.timer.shorten(g.lifecycle.Advance(now) - now)
-	g.wasReady = g.wasReady || g.lifecycle.HasStarted() && g.lifecycle.IsRegistered() &&
+	g.wasReady = g.wasReady || g.lifecycle.Guards.HasStarted() && g.lifecycle.IsRegistered() &&
 		lifecycle.IsCatalogFresh(g.lifecycle.GetCatalog(), g.lifecycle.GetClusterTime(now))
 }
 
