@@ -36,6 +36,8 @@ type fakeGuards struct {
 	// By guard index: whether it withholds its answers, and its open connections.
 	silent          map[int]bool
 	connectionCount map[int]int
+	// heartbeatIndexes has the guard index of each Heartbeats frame.
+	heartbeatIndexes []int
 	// isDrained is Lease.IsDrained of every worker, and answerCount counts the Leases frames.
 	isDrained      bool
 	answerCount    int
@@ -98,7 +100,7 @@ func (g *fakeGuards) serveConn(index int, conn *transport.Conn) {
 			return
 		}
 		g.updateState(func() {
-			if g.silent[index] {
+			if g.heartbeatIndexes = append(g.heartbeatIndexes, index); g.silent[index] {
 				return
 			}
 			leases := protocol.Leases{Process: heartbeats.Process, HasGateway: g.hasGateway, ResultStore: g.resultStore}

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -92,9 +93,10 @@ func TestHeartbeatsMoveToAnAnsweringGuard(t *testing.T) {
 			guards.silent = map[int]bool{0: true, 1: true, 2: true}
 			delete(guards.silent, answering)
 		})
-		guards.waitUntil("one connection, to the guard that answers", func() bool {
-			counts := guards.connectionCount
-			return counts[answering] == 1 && counts[0]+counts[1]+counts[2] == 1
+		guards.waitUntil("heartbeats only to the guard that answers, and no second connection to any", func() bool {
+			counts, indexes := guards.connectionCount, guards.heartbeatIndexes
+			return counts[answering] == 1 && max(counts[0], counts[1], counts[2]) == 1 &&
+				slices.Equal(indexes[max(len(indexes)-4, 0):], slices.Repeat([]int{answering}, 4))
 		})
 	}
 	require.Equal(t, before, guards.waitForWorker("w", protocol.WorkerHealthy))

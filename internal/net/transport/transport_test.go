@@ -74,7 +74,11 @@ func TestDialWithOptionsBeginsItsHandshakeOnlyIfBothFunctionsAgree(t *testing.T)
 		callCount := 0
 		shouldContinue := func() bool { callCount++; return callCount <= allowedCount }
 		conn, err := newEndpoint(pki.RoleGateway).DialWithOptions(t.Context(), address, pki.RoleGuard,
-			&transport.DialOptions{AcknowledgementTimeout: time.Second, HandleAccept: shouldContinue, HandleGreeting: shouldContinue})
+			&transport.DialOptions{
+				AcknowledgementTimeout: time.Second,
+				HandleAccept:           shouldContinue,
+				HandleGreeting:         shouldContinue,
+			})
 		require.Equal(t, min(allowedCount+1, 2), callCount)
 		if allowedCount < 2 {
 			require.ErrorIs(t, err, transport.ErrDialCancelled)

@@ -107,7 +107,8 @@ func (s *Selector[C]) BeginHeartbeats(now time.Duration) (conns []C, shouldPing 
 		s.resendAt = 0
 	}
 	for index := range s.guards {
-		if guard := &s.guards[index]; guard.isActive && guard.isWritable() && (!isResend || now-guard.pingedAt >= resendDelay) {
+		if guard := &s.guards[index]; guard.isActive && guard.isWritable() &&
+			(!isResend || now-guard.pingedAt >= resendDelay) {
 			conns = append(conns, guard.conn)
 			if shouldPing {
 				guard.recordPing(now)

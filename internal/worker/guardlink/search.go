@@ -202,7 +202,12 @@ func (s *Selector[C]) closeFarConn() {
 
 // tryNext activates the next of candidates that can take heartbeats, or appends it to dials if canDial and it is idle.
 // It also activates the silent ones before that.
-func (s *Selector[C]) tryNext(now time.Duration, candidates *rotation, canDial bool, dials []int) (_ []int, found bool) {
+func (s *Selector[C]) tryNext(
+	now time.Duration,
+	candidates *rotation,
+	canDial bool,
+	dials []int,
+) (_ []int, found bool) {
 	for range candidates.indexes {
 		index := candidates.takeNext()
 		guard := &s.guards[index]
