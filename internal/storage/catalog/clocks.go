@@ -117,12 +117,25 @@ func (c *Catalog) RecordClocks(change *Change, wall protocol.Time, sinceLastChan
 		next.Steps = append(next.Steps, ClockStep{From: beforeStep, To: change.Time, IsOnline: true})
 	}
 	for len(next.Steps) > maxClockSteps ||
-		len(next.Steps) > 0 && next.GetAge(next.Steps[0].To, change.Time) > c.Settings.RequestTimeout {
+		len(next.Steps) > 0 && c.exceedsEveryTimeout(next.GetAge(next.Steps[0].To, change.Time)) {
 		next.Steps = next.Steps[1:]
 	}
 	if !slices.Equal(next.Periods, c.Clocks.Periods) || !slices.Equal(next.Steps, c.Clocks.Steps) {
 		change.Clocks = next
 	}
+}
+
+// exceedsEveryTimeout reports whether an age is beyond each limit that is compared with a result of Clocks.GetAge.
+func (c *Catalog) exceedsEveryTimeout(age time.Duration) bool {
+	if age <= c.Settings.RequestTimeout {
+		return false
+	}
+	for worker := range c.Workers.All() {
+		if age <= max(worker.ResultRetention, protocol.DeliveryTimeout) {
+			return false
+		}
+	}
+	return true
 }
 
 func (k *Clocks) addReading(reading protocol.Time, elapsed, retention time.Duration) {

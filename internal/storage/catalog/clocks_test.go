@@ -24,6 +24,18 @@ func advanceClocks(t *testing.T, current *Catalog, elapsed time.Duration, now, w
 	return next
 }
 
+func TestClockStepCountsAsNoAgeWhileAWorkerRetainsOlderResults(t *testing.T) {
+	current := (&Catalog{Time: clocksStart, Settings: DefaultSettings}).Apply(&Change{Time: clocksStart, LastWorkerID: 1,
+		Workers: []Worker{{ID: 1, Registration: protocol.Registration{ResultRetention: time.Hour}}}})
+	for minute := range time.Duration(70) {
+		now := clocksStart.Add(48*time.Hour + (minute+1)*time.Minute)
+		if current = advanceClocks(t, current, time.Minute, now, now); minute < 60 {
+			require.Equal(t, (minute+1)*time.Minute, current.Clocks.GetAge(clocksStart, now))
+		}
+	}
+	require.Empty(t, current.Clocks.Steps)
+}
+
 func TestNoClockStepShortensTheRetention(t *testing.T) {
 	const interval = 10 * time.Minute
 	retention := DefaultSettings.RequestIDRetention
