@@ -220,7 +220,11 @@ func (c *cluster) prepareTenants(ctx context.Context, o *options, w *workload) e
 			return err
 		}
 		defer client.Close()
-		if _, err := client.Apply(ctx, admin.ApplyRequest{TenantsFile: config.TenantsFile{Tenants: w.tenants}}); err != nil {
+		// The guards' estimate of their decision capacity can still rise in their first seconds.
+		if err := wait.Retry(ctx, 10*time.Second, time.Second, func() error {
+			_, err := client.Apply(ctx, admin.ApplyRequest{TenantsFile: config.TenantsFile{Tenants: w.tenants}})
+			return err
+		}); err != nil {
 			return err
 		}
 		var specs []admin.KeySpec

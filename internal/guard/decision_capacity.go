@@ -16,11 +16,19 @@ var costSampleIndexes = []int{0, 5, 60}
 // measureCapacity keeps protocol.Pong.DecisionCapacity current.
 func (n *Node) measureCapacity() {
 	var estimator capacity.Estimator
+	publishRate := func() {
+		n.router.DecisionCapacity.Store(estimator.GetRate(min(runtime.GOMAXPROCS(0), runtime.NumCPU())))
+	}
 	for index := 0; ; index++ {
 		if slices.Contains(costSampleIndexes, index) {
-			estimator.AddCosts(capacity.MeasureCosts())
+			calibration := capacity.NewCalibration()
+			for range capacity.BurstCount {
+				estimator.AddCosts(calibration.MeasureCosts())
+				publishRate()
+				wait.Sleep(n.ctx, capacity.BurstInterval)
+			}
 		}
-		n.router.DecisionCapacity.Store(estimator.GetRate(min(runtime.GOMAXPROCS(0), runtime.NumCPU())))
+		publishRate()
 		if !wait.SleepAligned(n.ctx, capacity.SampleInterval) {
 			return
 		}

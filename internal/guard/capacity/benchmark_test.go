@@ -50,7 +50,7 @@ func BenchmarkStages(b *testing.B) {
 func BenchmarkMeasureCosts(b *testing.B) {
 	var costs Costs
 	for b.Loop() {
-		costs = MeasureCosts()
+		costs = NewCalibration().MeasureCosts()
 	}
 	b.ReportMetric(float64(costs.Decide), "decide-ns/request")
 	b.ReportMetric(float64(costs.Total), "total-ns/request")

@@ -19,10 +19,12 @@ const (
 	// colder cache. Its process takes totalMultiple times that of all stages, since it also does I/O.
 	decideMultiple, totalMultiple = 2, 2
 
-	warmUpStepCount, timedStepCount = 10, 15
+	// A Calibration has BurstCount bursts, BurstInterval apart.
+	BurstCount, BurstInterval       = 12, 80 * time.Millisecond
+	warmUpStepCount, burstStepCount = 10, 4
 )
 
-// calibrationShape takes about 25 ms of processor time.
+// calibrationShape takes about 40 ms of processor time.
 var calibrationShape = shape{gatewayCount: 8, attemptCount: 16, workerCount: 64, maxServiceSteps: 6}
 
 // Costs are the processor times of one request with its outcome.
@@ -31,19 +33,28 @@ type Costs struct {
 	Decide, Total time.Duration
 }
 
-// MeasureCosts returns the costs in the fastest step of a short workload. An interruption so does not count.
-func MeasureCosts() Costs {
+// Calibration times the leader's code. A core is a third slower while its other hardware thread is busy, which lasts
+// for tenths of a second, so the caller spreads BurstCount calls of MeasureCosts over time.
+type Calibration struct{ workload *workload }
+
+// NewCalibration returns a Calibration whose tables have their steady size.
+func NewCalibration() Calibration {
 	w := newWorkload(calibrationShape, nil)
 	for range warmUpStepCount {
 		w.runStep()
 	}
+	return Calibration{w}
+}
+
+// MeasureCosts returns the costs in the fastest step of a burst. An interruption or a cold cache so does not count.
+func (c Calibration) MeasureCosts() Costs {
 	var decideTimes, totalTimes []time.Duration
-	for range timedStepCount {
-		times := w.runStep()
+	for range burstStepCount {
+		times := c.workload.runStep()
 		decideTimes = append(decideTimes, times.decide)
 		totalTimes = append(totalTimes, times.prepare+times.decide+times.encode+times.apply)
 	}
-	requestCount := time.Duration(w.attemptCount * w.gatewayCount)
+	requestCount := time.Duration(calibrationShape.attemptCount * calibrationShape.gatewayCount)
 	return Costs{Decide: slices.Min(decideTimes) / requestCount, Total: slices.Min(totalTimes) / requestCount}
 }
 
@@ -53,11 +64,12 @@ type Estimator struct {
 	lostShares []float64
 }
 
-// AddCosts takes a result of MeasureCosts. The lowest one counts, since the machine may have been busy.
+// AddCosts takes a result of MeasureCosts. The lowest ones count, since the machine may have been busy.
 func (e *Estimator) AddCosts(costs Costs) {
-	if e.best.Total == 0 || costs.Total < e.best.Total {
+	if e.best.Total == 0 {
 		e.best = costs
 	}
+	e.best = Costs{Decide: min(e.best.Decide, costs.Decide), Total: min(e.best.Total, costs.Total)}
 }
 
 // AddLostShare takes the share of time in which the process could not run.

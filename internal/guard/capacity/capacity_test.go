@@ -12,7 +12,7 @@ import (
 // A workload whose requests were refused, or never ended, would overstate the capacity.
 func TestCalibrationAdmitsAndCompletesItsRequests(t *testing.T) {
 	w := newWorkload(calibrationShape, nil)
-	for range warmUpStepCount + timedStepCount {
+	for range warmUpStepCount + BurstCount*burstStepCount {
 		w.runStep()
 	}
 	requestCount := requireAllAdmitted(t, w)
