@@ -56,7 +56,7 @@ type floorGate struct {
 	// excessCount is the lead of other answers over conforming ones, or 0.
 	conformingCount, excessCount int
 	// floor is 0 for a floor in tokens.
-	floor int
+	floor, contractBurst int
 	// progress is the present one. sample is at most a round trip old, and baseline is the sample before it.
 	progress, sample, baseline floorProgress
 	sampledAt                  time.Duration
@@ -105,6 +105,7 @@ func (gates floorGates) getGate(attempt *protocol.Attempt, contract *catalog.Con
 	gate = &floorGate{
 		key:                 key,
 		burst:               burst,
+		contractBurst:       burst,
 		margin:              burst,
 		floor:               floor,
 		hasConcurrencyLimit: contract.MaxConcurrency != 0,
@@ -139,6 +140,14 @@ func (g *floorGate) getRemainingShare() float64 {
 	now, before := &g.progress, &g.baseline
 	totalCount := max(now.usedCount-before.usedCount, now.answerCount-before.answerCount, 1)
 	return float64(g.floor-now.usedCount) * float64(now.assuredCount-before.assuredCount) / float64(totalCount)
+}
+
+// hasBurstShare reports whether the margin covers this gateway's part of a burst that other gateways share. If all of
+// them doubled their margins, a flood would begin with two bursts in the leader's queue.
+func (g *floorGate) hasBurstShare() bool {
+	assuredCount := g.progress.assuredCount - g.baseline.assuredCount
+	usedCount := g.progress.usedCount - g.baseline.usedCount
+	return usedCount > assuredCount && g.margin*usedCount >= g.contractBurst*assuredCount
 }
 
 // isBehind reports whether more attempts must be undecided for the floor to fill in time. It requires a held request.
@@ -220,7 +229,7 @@ func (g *floorGate) recordDecision(update *protocol.Update, clock gateClock) {
 	case clock.isLeaderOverloaded():
 		g.margin = max(g.margin-1, min(g.margin, g.burst))
 	case isAssured && update.Conforming || update.Outcome.Cause == protocol.CodeCapacityShortfall:
-		if (g.margin < g.burst || len(g.held) > 0) && !g.isOversubscribed() {
+		if (g.margin < g.burst || len(g.held) > 0 && !g.hasBurstShare()) && !g.isOversubscribed() {
 			g.margin++
 		}
 	case isAssured && update.FloorRemaining == 0:
