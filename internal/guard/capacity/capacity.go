@@ -19,8 +19,11 @@ const (
 	// colder cache. Its process takes totalMultiple times that of all stages, since it also does I/O.
 	decideMultiple, totalMultiple = 2, 2
 
-	// A Calibration has BurstCount bursts, BurstInterval apart.
-	BurstCount, BurstInterval       = 12, 80 * time.Millisecond
+	// BurstCount is that of one Calibration.
+	BurstCount = 12
+	// BurstInterval is the time between two bursts.
+	BurstInterval = 80 * time.Millisecond
+
 	warmUpStepCount, burstStepCount = 10, 4
 )
 
