@@ -9,6 +9,8 @@ A tenant below its floor lost 16 of 90 assured requests, and no interface showed
 
 ## Design
 
+[Protected bursts](protected-bursts.md) later replaced the preemption of bursts, and the longer wait of small requests.
+
 `budget.go` has five rules, which read the contract and count slots. The log records the priority; every other budget follows from it and the contract, so `Restore` returns the same ones.
 
 | Question | Choice | Rejected |

@@ -164,7 +164,7 @@ func (w *worker) addAssuredBudgets(now protocol.Time, job *Job, placement *Place
 	p, deadline, usualWait := w.pool, job.flow.deadline, placement.MaxWait
 	age := max(getSecondsBetween(job.Arrival, now), 0)
 	if job.rank == rankBorrowed {
-		placement.MinRunTime, placement.IsBurst = toDuration(minRunFraction*deadline), job.isBurst
+		placement.MinRunTime = toDuration(minRunFraction * deadline)
 	}
 	if job.Features.Stream {
 		placement.TokenInterval = job.flow.tokenInterval
@@ -218,14 +218,7 @@ func (w *worker) getPreemptionDelay(now protocol.Time, job *Job, age float64) fl
 	case !job.isTimely:
 		return deadline
 	}
-	slack := p.getSlack(deadline)
-	if job.bound > 0 {
-		// The slack assumes that the job needs two thirds of the deadline, which its MaxTokens may rule out.
-		const predictionError = 1.25
-		longest := job.bound * w.getSlowdown() * predictionError * max(p.cost.tailFactor, float64(job.flow.noise.tailFactor))
-		slack += min(max(minRunFraction*deadline-longest, 0), 2*p.overhead)
-	}
-	return max(slack-w.cancelDelay-age, 0)
+	return max(p.getSlack(deadline)-w.cancelDelay-age, 0)
 }
 
 // isWaitUnbounded reports whether a timely job may find no job to preempt on w, and so should leave it
@@ -235,7 +228,7 @@ func (w *worker) isWaitUnbounded(job *Job) bool {
 	if job.isTimely && w.isSharedWithoutPreemption() {
 		return job.rejectionCount == 0 // Other shards may have filled the reserve here.
 	}
-	if !job.isTimely || w.sets&setOverdue != 0 || job.rank == rankProtected && w.sets&setClaimable != 0 {
+	if !job.isTimely || w.sets&setOverdue != 0 || job.isWithinConcurrency() && w.sets&setClaimable != 0 {
 		return false
 	}
 	// With a long commit delay, an early preemption of another shard's job wastes more than the second assignment saves.

@@ -11,24 +11,29 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
-// This file has every rule about an assured job's right to a slot. They read the contracts and count slots; no
-// estimate of a job's length takes part. A job keeps the rank of its assignment, which the log records as its priority.
+// This file has every rule about an assured job's right to a slot. A job keeps the rank of its assignment, which the
+// log records as its priority. A conforming job waits until it can be protected; an estimate only ends that wait.
 //
-//  1. Within its contract's concurrency, it is protected.
-//  2. Beyond that, it may borrow the spare slots, which are in no contract's concurrency.
-//  3. A timely job may also borrow other contracts' idle slots, up to its contract's burst, until that contract has
-//     used the slot time of one burst beyond its concurrency. Unused concurrency repays that debt.
-//  4. Otherwise it waits. After maxIdleWait it takes a slot that nobody else needs, rather than time out beside it.
-//  5. If a contract is lowered below its protected jobs, another contract's protected jobs may preempt the excess.
+//  1. Within its contract's concurrency, a job is protected.
+//  2. Beyond that, a conforming job is protected in the burst slots, which the floors do not need.
+//  3. If its MaxTokens ends it in time, it is also protected in other contracts' idle slots, up to its contract's
+//     burst. That ends, and the burst slots are halved, once the contract has used the slot time of one burst beyond
+//     its concurrency. Unused concurrency repays that debt.
+//  4. Any other job may borrow the spare slots, which are in no contract's concurrency. After maxIdleWait it takes a
+//     slot that nobody else needs, rather than time out beside it.
+//  5. If contracts hold more than their concurrencies and the burst slots, as after a change of the floors, another
+//     contract's protected jobs may preempt the excess.
 
 const (
-	// bestEffortDivisor keeps this part of the slots from rule 2, so that one contract cannot stop all other traffic.
+	// bestEffortDivisor keeps this part of the slots from rules 2 and 4, so that no contract stops all other traffic.
 	bestEffortDivisor = 16
 	// minRunFraction of the deadline is a borrowed job's Placement.MinRunTime: the longest execution that P7 covers.
 	minRunFraction = 2.0 / 3
 	// tokenIntervalFraction of a contract's time between tokens is the worker's. The rest is for the network.
 	tokenIntervalFraction = 0.9
 	maxIdleWait           = 2 * time.Second
+	// floorDeviations standard deviations of the floors' Poisson arrivals stay free of bursts of unknown length.
+	floorDeviations = 2
 	// shareTolerance is the factor by which a contract's mean job may exceed the nominal one within its slot share.
 	shareTolerance = 1.1
 )
@@ -52,6 +57,8 @@ type budgets struct {
 	otherShardShare int32
 	// minNormalSlots is the declared slots that the floors need, and that stay out of stateSlow.
 	minNormalSlots int32
+	// minFloorSlots is the sum of the shares plus floorDeviations.
+	minFloorSlots int32
 	// minDeadline is 0 without contracts.
 	minDeadline, maxDeadline float64
 	// maxShare is the largest slot share, and maxBurstSlots the largest sum of a share and a burst.
@@ -65,34 +72,73 @@ func (p *pool) getSpareSlots() int32 {
 
 // getUnusedConcurrency is negative after the concurrency has been lowered.
 func (f *flow) getUnusedConcurrency() int32 {
-	return f.concurrency - f.counts[rankProtected] - f.formerShardSlots
+	return f.concurrency - (f.counts[rankProtected] - f.burstSlots) - f.formerShardSlots
 }
+
+// getBurstSlots returns this shard's part of the slots of rule 2. The contracts' peaks rarely coincide, so these can
+// include some of their margins.
+func (p *pool) getBurstSlots() int32 {
+	slotCount := int32(p.slotCount-p.slotCount/bestEffortDivisor) - min(p.reserve, p.minNormalSlots)
+	return int32(int64(max(slotCount, 0)) * int64(p.shardReserve) / int64(max(p.reserve, 1)))
+}
+
+// getMaxBurstSlots replaces getBurstSlots for a contract whose jobs usually end in time.
+func (p *pool) getMaxBurstSlots() int32 { return int32(p.slotCount) - p.minFloorSlots }
+
+// isWithinConcurrency reports whether the job has its slots by rule 1.
+func (j *Job) isWithinConcurrency() bool { return j.rank == rankProtected && !j.isBurst }
 
 // grantBudget sets the rank of an assured job, and reports whether it may start.
 func (f *flow) grantBudget(now protocol.Time, job *Job) bool {
 	p, unused := f.pool, f.getUnusedConcurrency()
-	job.rank = rankBorrowed
+	job.rank, job.isBurst, job.usesBurstSlots, job.mayPreemptBorrowed = rankBorrowed, false, false, false
 	// A contract without a whole slot could otherwise never run a job that cannot be preempted.
 	if job.slotCount <= unused || f.concurrency == 0 && f.countAssuredSlots()+job.slotCount == 1 && job.mayPinSlots() {
 		job.rank, job.mayPreemptBorrowed = rankProtected, true
 		return true
 	}
 	f.chargeDebt(now)
-	limit := p.getSpareSlots() + max(unused, 0)
-	job.mayPreemptBorrowed, job.isBurst = false, false
-	if f.debt < f.getDebtLimit() {
-		// A job in transit holds no slot.
-		allowance := int32(float64(f.concurrency)*min(p.overlap, 1) + f.getStrandedSlots())
-		excess := f.countAssuredSlots() - max(f.concurrency, 1) - allowance
-		job.mayPreemptBorrowed = job.isTimely &&
-			(excess < 0 || excess < max(f.burst, 1) && int64(p.countAssuredSlots()+p.otherShardShare) < p.slotCount)
-		job.isBurst = job.mayPreemptBorrowed && excess+job.slotCount > 0
-		limit += allowance
+	if job.Conforming && f.grantBurst(job) {
+		job.rank, job.isBurst, job.mayPreemptBorrowed = rankProtected, true, job.isTimely
+		return true
 	}
-	return job.mayPreemptBorrowed || p.counts[rankBorrowed]+p.counts[rankOverdue]+job.slotCount <= limit ||
-		f.countAssuredSlots() == 0 || // It is wider than both together.
+	if f.countAssuredSlots() == 0 { // The job is wider than the concurrency, so no wait would protect it.
+		job.mayPreemptBorrowed = job.isTimely
+		return true
+	}
+	limit := p.getSpareSlots() - p.usedBurstSlots + max(unused, 0)
+	if f.debt < f.getDebtLimit() {
+		limit += f.getTransitSlots()
+	}
+	return !job.Conforming && (p.counts[rankBorrowed]+p.counts[rankOverdue]+job.slotCount <= limit ||
 		now.Sub(job.Arrival) >= maxIdleWait && p.queuedBestEffort == 0 &&
-			p.totals.free-job.slotCount >= p.totals.slots/saturationDivisor
+			p.totals.free-job.slotCount >= p.totals.slots/saturationDivisor)
+}
+
+// grantBurst applies rules 2 and 3, and sets usesBurstSlots.
+func (f *flow) grantBurst(job *Job) bool {
+	p := f.pool
+	limit := p.getBurstSlots()
+	if f.debt >= f.getDebtLimit() {
+		limit /= 2
+	} else if job.isTimely {
+		excess := f.countAssuredSlots() - max(f.concurrency, 1) - f.getTransitSlots()
+		endsInTime := job.bound != 0 && job.bound <= minRunFraction*f.deadline
+		if excess+job.slotCount <= 0 && f.concurrency > 0 && !job.isLong ||
+			endsInTime && excess < max(f.burst, 1) && int64(p.countAssuredSlots()+p.otherShardShare) < p.slotCount {
+			return true
+		}
+		if !job.isLong && f.meanExecution != 0 && job.expected <= minRunFraction*f.deadline {
+			limit = max(limit, p.getMaxBurstSlots()-f.getTransitSlots())
+		}
+	}
+	job.usesBurstSlots = p.usedBurstSlots+job.slotCount <= limit
+	return job.usesBurstSlots
+}
+
+// getTransitSlots returns the contract's assigned jobs that hold no slot: they are in transit, or on a failed worker.
+func (f *flow) getTransitSlots() int32 {
+	return int32(float64(f.concurrency)*min(f.pool.overlap, 1) + f.getStrandedSlots())
 }
 
 // getStrandedSlots returns the contract's part of the jobs on failed workers, for which it is not charged.
@@ -123,9 +169,31 @@ func (f *flow) refundDebt(now protocol.Time, job *Job, execution time.Duration) 
 
 func (f *flow) countExcessSlots() int32 { return f.counts[rankProtected] - f.limit }
 
+// findExcessFlow returns the flow whose jobs rule 5 preempts, or nil. Jobs that end in time cannot raise a debt to
+// its maximum, and a burst cannot exceed the contract's.
+func (p *pool) findExcessFlow(now protocol.Time) (largest *flow) {
+	var excessSum int32
+	for _, f := range p.flows {
+		excess := f.countExcessSlots()
+		if excess <= 0 {
+			continue
+		}
+		if f.chargeDebt(now); f.debt >= 2*f.getDebtLimit() || excess > f.burst+f.getTransitSlots() {
+			excessSum += excess
+			if largest == nil || excess > largest.countExcessSlots() {
+				largest = f
+			}
+		}
+	}
+	if excessSum <= max(p.getBurstSlots(), p.getMaxBurstSlots()) {
+		return nil
+	}
+	return largest
+}
+
 // mayReclaim applies rule 5. Each job with isReclaiming may preempt once, so no job within the limit is lost.
 func (p *pool) mayReclaim(job *Job) bool {
-	return p.excessFlow != nil && job.rank == rankProtected && job.isTimely &&
+	return p.excessFlow != nil && job.isWithinConcurrency() && job.isTimely &&
 		p.excessFlow.countExcessSlots() > p.reclaimingCount
 }
 
@@ -218,6 +286,7 @@ func (v *inventory) addContracts(p *pool, contracts []catalog.Contract) {
 	roundUp := func(slots float64) int32 { return int32(math.Ceil(min(slots, math.MaxInt32/2) - minDivisorSeconds)) }
 	p.reserve, p.shardReserve = max(p.reserve, roundUp(reserve)), max(p.shardReserve, roundUp(shardReserve))
 	p.otherShardShare = max(p.otherShardShare, int32(shareSum-shardShare))
+	p.minFloorSlots = max(p.minFloorSlots, roundUp(shareSum+floorDeviations*math.Sqrt(shareSum)))
 	p.minNormalSlots = max(p.minNormalSlots, roundUp(shareSum+max(shareSum/4, stepDeviations*math.Sqrt(shareSum))))
 }
 

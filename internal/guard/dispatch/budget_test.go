@@ -10,15 +10,14 @@ import (
 	"github.com/floorguard/floorguard/internal/guard/control"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
-// submitJobsWithMaxTokens submits jobCount assured jobs, and returns those at PriorityConforming, oldest first.
+// submitJobsWithMaxTokens submits jobCount assured jobs, and returns those within the concurrency, oldest first.
 func submitJobsWithMaxTokens(s *Scheduler, now protocol.Time, jobCount int, maxTokens uint32) (jobs []*Job) {
 	for index := range jobCount {
 		job := newJob(assuredTenant, now+protocol.Time(index))
 		job.Features.Size.MaxTokens, job.Features.Deadline = maxTokens, testDeadline
-		if s.Submit(job.Arrival, job).Placement.Priority == protocol.PriorityConforming {
+		if s.Submit(job.Arrival, job).Placement.Worker != 0 && job.isWithinConcurrency() {
 			jobs = append(jobs, job)
 		}
 	}
@@ -39,14 +38,8 @@ func TestRightsDependOnNoEstimate(t *testing.T) {
 				job := newJob(assuredTenant, testEpoch)
 				job.Features.Size.MaxTokens = maxTokens
 				placement := s.Submit(testEpoch, job).Placement
-				require.Equal(t, index < testConcurrency, placement.Priority == protocol.PriorityConforming, "job %d", index)
-				require.Equal(
-					t,
-					index >= testConcurrency,
-					placement.MinRunTime.Round(time.Millisecond) == testDeadline*2/3,
-					"job %d",
-					index,
-				)
+				require.Equal(t, protocol.PriorityConforming, placement.Priority, "job %d", index)
+				require.Equal(t, index < testConcurrency, job.isWithinConcurrency(), "job %d", index)
 				require.True(t, placement.Deadline == testDeadline && placement.PreemptsBorrowed, "job %d", index)
 			}
 		}
@@ -64,7 +57,7 @@ func TestNewLeaderGivesTheSameBudgets(t *testing.T) {
 	assert.Equal(t, s.inventory.pools[0].counts, successor.inventory.pools[0].counts)
 }
 
-// The first contract's requests need 50 times its slot share. Only those that its first burst borrowed are at risk.
+// The first contract's requests need 50 times its slot share.
 func TestContractOfLongRequestsWaitsInsteadOfBeingPreempted(t *testing.T) {
 	runForEachSetup(t, func(t *testing.T, s *scenario) {
 		s.addTenants(1, tenantSpec{floorRPS: 100, rate: 80, size: newFixedSize(5 * time.Second), isStream: true})
@@ -108,18 +101,22 @@ func checkLoweredContract(t *testing.T, actions ...action) {
 
 // Each contract sends its default burst once a second, an eighth of its floor, and uses 60% of its slot share.
 func TestConformingStreamsOfABurstAreNotPreempted(t *testing.T) {
-	const reason = "conforming requests are preempted"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		s := newScenario(fastCancel, shortCommit)
-		s.addTenants(4, tenantSpec{floorRPS: 600, burstSize: 73, size: newFixedSize(400 * time.Millisecond), isStream: true})
-		preemptedCount := 0
-		for _, r := range s.run().requests {
-			if r.Conforming && r.outcome.Cause == protocol.CodePreempted {
-				preemptedCount++
+	for _, execution := range []time.Duration{150 * time.Millisecond, 400 * time.Millisecond, 4 * time.Second} {
+		for _, floorRPS := range []uint32{300, 600} {
+			for _, commitDelay := range []time.Duration{shortCommit, longCommit} {
+				s := newScenario(fastCancel, commitDelay)
+				s.addTenants(4, tenantSpec{floorRPS: floorRPS, burstSize: int(catalog.GetDefaultBurst(floorRPS)),
+					size: newFixedSize(execution), isStream: true})
+				preemptedCount := 0
+				for _, r := range s.run().requests {
+					if r.Conforming && r.outcome.Cause == protocol.CodePreempted {
+						preemptedCount++
+					}
+				}
+				assert.Zero(t, preemptedCount, "execution %s, floor %d, commit %s", execution, floorRPS, commitDelay)
 			}
 		}
-		assert.Zero(t, preemptedCount, reason)
-	})
+	}
 }
 
 func TestBurstsFarFromTheGuardsAreNotPreempted(t *testing.T) {
@@ -232,15 +229,12 @@ func TestPreemptionDelayLeavesTwoThirdsOfTheDeadline(t *testing.T) {
 }
 
 func TestPreemptionDelayLeavesTimeForTheCommits(t *testing.T) {
-	const message = "PreemptAfter and the cancel delay exceed the slack"
-	knownbug.ExpectFailure(t, message, func(t *testing.T) {
-		s := newTestScheduler(8)
-		completeJobs(s)
-		s.inventory.pools[0].overhead = longCommit.Seconds()
-		job := newJob(assuredTenant, testEpoch)
-		delay := s.Submit(testEpoch, job).Placement.PreemptAfter + fastCancel
-		assert.LessOrEqual(t, delay.Seconds(), job.flow.pool.getSlack(testDeadline.Seconds()), message)
-	})
+	s := newTestScheduler(8)
+	completeJobs(s)
+	s.inventory.pools[0].overhead = longCommit.Seconds()
+	job := newJob(assuredTenant, testEpoch)
+	delay := s.Submit(testEpoch, job).Placement.PreemptAfter + fastCancel
+	assert.LessOrEqual(t, delay.Seconds(), job.flow.pool.getSlack(testDeadline.Seconds()))
 }
 
 func TestNewLeaderLogsNoBurstAsOutsideTheShareForItsMaxTokens(t *testing.T) {
@@ -260,20 +254,30 @@ func TestNewLeaderLogsNoBurstAsOutsideTheShareForItsMaxTokens(t *testing.T) {
 }
 
 func TestRaisedFloorGetsItsSlotsFromJobsWithoutMaxTokens(t *testing.T) {
-	setup := newScenario(fastCancel, shortCommit)
-	setup.workers, setup.tenants = 8, []tenantSpec{{floorRPS: 100}, {floorRPS: 1}}
-	s := New(Config{})
-	s.SetCatalog(testEpoch, setup.buildCatalog())
-	submitJobsWithMaxTokens(s, testEpoch, 50, 0)
-	setup.tenants[1].floorRPS = 450
-	s.SetCatalog(testEpoch, setup.buildCatalog())
-	for index := range 36 { // the new slot share
-		job := newJob(assuredTenant, testEpoch)
-		job.Features.Tenant = assuredTenant + 1
-		placement := s.Submit(testEpoch, job).Placement
-		require.True(t, placement.PreemptsBorrowed, "job %d", index)
-		require.LessOrEqual(t, job.worker.counts[rankProtected], job.worker.slots, "job %d", index)
+	s := newScenario(fastCancel, shortCommit)
+	s.workers, s.measureFrom = 8, 0
+	s.tenants = []tenantSpec{
+		{floorRPS: 100, rate: 80, stop: time.Second, size: newFixedSize(time.Minute), omitsMaxTokens: true},
+		{floorRPS: 1, rate: 450, start: 3 * time.Second, size: drawInteractiveSize},
 	}
+	s.actions = []action{{3*time.Second - refreshInterval, func(c *cluster) {
+		require.Greater(t, c.schedulers[0].inventory.pools[0].usedBurstSlots, int32(testConcurrency))
+		s.tenants[1].floorRPS = 450
+		c.catalog = s.buildCatalog()
+		c.schedulers[0].SetCatalog(c.Now, c.catalog)
+	}}}
+	c := s.run()
+	assert.Zero(t, c.tenantResults[1].late, "%+v", c.tenantResults[1])
+	assert.GreaterOrEqual(t, c.tenantResults[0].open, testConcurrency)
+}
+
+// The floors take 78% of the capacity, which leaves no burst slots for requests of any length.
+func TestSimultaneousBurstsWithoutMaxTokensAreOnTime(t *testing.T) {
+	s := newScenario(fastCancel, shortCommit)
+	s.addTenants(4, tenantSpec{floorRPS: 64, burstSize: 24, size: drawInteractiveSize, omitsMaxTokens: true})
+	s.addContracts(0.7, 0)
+	s.addTenants(1, tenantSpec{rate: 3000, size: drawInteractiveSize})
+	assertLatencyFloor(t, s.run(), 4+contractCount)
 }
 
 // Three contracts start bursts of 10 s requests at once, before the leader has an estimate.

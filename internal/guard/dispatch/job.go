@@ -32,7 +32,10 @@ type Job struct {
 	// isTimely is set for a conforming job that can still meet its deadline.
 	isTimely bool
 	// mayPreemptBorrowed is protocol.Assignment.PreemptsBorrowed, and the others have its names.
-	mayPreemptBorrowed, isExclusive, isBurst bool
+	mayPreemptBorrowed, isExclusive bool
+	// isBurst is set for a job of rankProtected beyond its contract's concurrency. usesBurstSlots says that it counts
+	// toward pool.getBurstSlots.
+	isBurst, usesBurstSlots bool
 	// isShort says that the job's stated size lets an assured job wait for its end.
 	isShort bool
 	// isLong says that the job should hold its slots for many times the model's nominal execution time.
@@ -85,9 +88,9 @@ type Job struct {
 type rank uint8
 
 const (
-	// rankProtected jobs are within their contract's concurrency.
+	// rankProtected jobs are never preempted within their contract's limits.
 	rankProtected rank = iota
-	// rankBorrowed jobs are beyond it, and have rankOverdue after their Placement.MinRunTime.
+	// rankBorrowed jobs are the other assured ones, and have rankOverdue after their Placement.MinRunTime.
 	rankBorrowed
 	rankOverdue
 	rankBestEffort
@@ -124,7 +127,7 @@ type Placement struct {
 	Worker                                  protocol.WorkerID
 	Priority                                protocol.Priority
 	Preempt, PreemptsBorrowed, RejectEarly  bool
-	IsExclusive, IsLight, IsBurst           bool
+	IsExclusive, IsLight                    bool
 	ExcessTenant                            protocol.TenantID
 	MaxSlots, UnreservedSlots, CachedTokens uint32
 	PreemptAfter, MaxWait                   time.Duration
@@ -144,7 +147,6 @@ func (p *Placement) ToAssignment(id, watermark protocol.AssignmentID, timeout ti
 		IsExclusive:      p.IsExclusive,
 		IsLight:          p.IsLight,
 		ExcessTenant:     p.ExcessTenant,
-		IsBurst:          p.IsBurst,
 		MaxSlots:         p.MaxSlots,
 		UnreservedSlots:  p.UnreservedSlots,
 		CachedTokens:     p.CachedTokens,

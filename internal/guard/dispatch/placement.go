@@ -56,7 +56,7 @@ func getTiers(job *Job) tiers {
 		return tiers{trial, setPinnable, setSlow}
 	case p.mayReclaim(job):
 		return tiers{trial, setFree, setYielding, setOverdue, setNormal}
-	case job.isTimely && job.rank == rankProtected:
+	case job.isTimely && job.isWithinConcurrency():
 		return tiers{trial, setFree, setYielding, setOverdue, setClaimable, setBacklog, otherShard, setSlow}
 	case job.mayPreemptBorrowed:
 		return tiers{trial, setFree, setYielding, setOverdue, setBacklog, otherShard, setSlow}
@@ -192,7 +192,7 @@ func (w *worker) isRiskyFor(job *Job, tier setMask) bool {
 func (w *worker) isEligibleFor(now protocol.Time, job *Job) bool {
 	if job.pinsSlotsOn(w) {
 		pinned := w.pinned
-		if job.slotCount > 1 && job.rank == rankBorrowed && !job.isTimely {
+		if job.slotCount > 1 && job.rank != rankBestEffort && !job.isTimely {
 			pinned = 0 // It waits on the worker, which meanwhile lets no other job pin a slot.
 		}
 		if pinned+job.getSlotCountOn(w) > w.unreserved {

@@ -129,11 +129,11 @@ type pool struct {
 	flows         []*flow
 	contracts     []*flow
 	// counts is the slots of the assigned jobs. longSlots is that of the best-effort ones with isLong, and
-	// exclusiveSlots with isExclusive.
-	counts                    [rankCount]int32
-	longSlots, exclusiveSlots int32
+	// exclusiveSlots with isExclusive. usedBurstSlots is that of the jobs with usesBurstSlots.
+	counts                                    [rankCount]int32
+	longSlots, exclusiveSlots, usedBurstSlots int32
 
-	// excessFlow has the largest countExcessSlots above 0, or is nil. reclaimingCount counts the jobs with isReclaiming.
+	// excessFlow is that of findExcessFlow. reclaimingCount counts the jobs with isReclaiming.
 	excessFlow      *flow
 	reclaimingCount int32
 
@@ -257,6 +257,12 @@ func (p *pool) countJob(now protocol.Time, job *Job, sign int32) {
 	if job.isExclusive {
 		p.exclusiveSlots += delta
 	}
+	if job.isBurst {
+		f.burstSlots += delta
+	}
+	if job.usesBurstSlots {
+		p.usedBurstSlots += delta
+	}
 	if job.isDeferred {
 		w.deferredCount += delta
 	}
@@ -348,11 +354,8 @@ func (p *pool) refresh(now protocol.Time) {
 	p.removeUnusedLinks(now)
 	p.decayPreferences()
 	var usageSum, weightedSum, executionSum float64
-	p.excessFlow = nil
+	p.excessFlow = p.findExcessFlow(now)
 	for _, f := range p.flows {
-		if excess := f.countExcessSlots(); excess > 0 && (p.excessFlow == nil || excess > p.excessFlow.countExcessSlots()) {
-			p.excessFlow = f
-		}
 		f.chargeUsage(now)
 		f.noise.refresh()
 		f.usage *= recentDecay

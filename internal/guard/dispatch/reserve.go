@@ -7,8 +7,8 @@ import (
 	"time"
 )
 
-// A job *pins* its slots if it is neither protected nor short, and its worker cannot cancel it in time. Such jobs
-// use only worker.unreserved slots. That count follows from the catalog, so all shards agree.
+// A job *pins* its slots if it is neither within a concurrency nor short, and its worker cannot cancel it in time.
+// Such jobs use only worker.unreserved slots. That count follows from the catalog, so all shards agree.
 // The worker enforces it.
 
 const (
@@ -71,13 +71,13 @@ func (w *worker) canPreempt(job *Job) bool {
 }
 
 func (j *Job) pinsSlotsOn(w *worker) bool {
-	return j.rank != rankProtected && !j.isShort && !w.canPreempt(j)
+	return !j.isWithinConcurrency() && !j.isShort && !w.canPreempt(j)
 }
 
 // mayPinSlots reports whether pinsSlotsOn is true of any worker of the job's pool.
 func (j *Job) mayPinSlots() bool {
 	p := j.flow.pool
-	return p.hasNonPreemptive && j.rank != rankProtected && !j.isShort && (!p.pinsOnlyUnary || j.ignoresCancel())
+	return p.hasNonPreemptive && !j.isWithinConcurrency() && !j.isShort && (!p.pinsOnlyUnary || j.ignoresCancel())
 }
 
 // getExclusiveLimit returns the slots that the jobs with isExclusive may hold.

@@ -176,6 +176,8 @@ func (s *Scheduler) Restore(now protocol.Time, job *Job, id protocol.WorkerID, p
 	s.prepareJob(now, job)
 	job.rank = ranksByPriority[min(priority, protocol.PriorityBestEffort)]
 	job.mayPreemptBorrowed = job.rank == rankProtected
+	job.isBurst = job.rank == rankProtected && job.slotCount > job.flow.getUnusedConcurrency()
+	job.usesBurstSlots = job.isBurst
 	return s.assigned.restoreJob(now, job, s.inventory.getWorker(id, job.Features.Model))
 }
 

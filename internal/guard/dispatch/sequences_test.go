@@ -82,7 +82,7 @@ func checkSequencesAgainstTheSlotShare(t *testing.T, s *Scheduler) {
 		job.Features.Size = protocol.RequestSize{MaxTokens: 4 * 2 * untrainedLongTokens, Sequences: 4}
 		submitted := s.Submit(testEpoch, job)
 		assert.False(t, submitted.OutsideShare, "request %d: only a prediction makes it long", index)
-		assert.Equal(t, index >= 3, submitted.Placement.Priority == protocol.PriorityBorrowed, "request %d", index)
+		assert.Equal(t, index >= 3, job.isBurst, "request %d", index)
 	}
 }
 

@@ -11,7 +11,8 @@ type Priority uint8
 
 // The priorities.
 const (
-	// PriorityConforming is an assured request within its contract's concurrency. Nothing preempts it.
+	// PriorityConforming is an assured request within its contract's concurrency, or a conforming one in a burst.
+	// Nothing preempts it, except under Assignment.ExcessTenant.
 	PriorityConforming Priority = iota
 	// PriorityBorrowed is an assured request beyond that concurrency.
 	PriorityBorrowed
@@ -42,15 +43,13 @@ type Assignment struct {
 	// Preempt lets the job, once it has waited PreemptAfter in the worker's queue, cancel a best-effort job,
 	// unless a slot is already being freed for it. With PreemptsBorrowed, it may then cancel a borrowed one.
 	Preempt, PreemptsBorrowed bool
-	// ExcessTenant, unless 0, holds more slots than a lowered contract allows. One of its jobs counts as borrowed.
+	// ExcessTenant, unless 0, holds more slots than its contract allows. One of its jobs counts as borrowed.
 	ExcessTenant TenantID
 	// RejectEarly makes the worker reject the job on arrival if the tokens of its running jobs are
 	// overdue, or if it expects no slot within MaxWait. A job of PriorityBestEffort never has it.
 	RejectEarly bool
 	// IsExclusive gives the job all the worker's slots, because its prompt would delay any other job.
 	IsExclusive bool
-	// IsBurst marks a borrowed job in another contract's idle slot; see MinRunTime.
-	IsBurst bool
 	// IsLight marks the best-effort job of a tenant far below its fair share, which is preempted after the others.
 	IsLight bool
 	// MaxSlots, unless 0, limits the slots of a job of several sequences. It is for a worker with a UnaryTokenTime,
@@ -68,8 +67,7 @@ type Assignment struct {
 	MaxWait time.Duration
 	// Deadline is the contract's if the job conforms and can still meet it, and otherwise 0. Such a job goes first.
 	Deadline time.Duration
-	// MinRunTime is how long a job of PriorityBorrowed keeps its slots. Only one with IsBurst yields earlier,
-	// to a job of PriorityConforming that would otherwise miss its Deadline.
+	// MinRunTime is how long a job of PriorityBorrowed keeps its slots.
 	MinRunTime time.Duration
 	// TokenInterval, unless 0, is the longest mean time between the tokens of this assured stream.
 	TokenInterval time.Duration
@@ -88,7 +86,7 @@ func (a *Assignment) Code(c *codec.Coder) {
 	codec.Uint(c, &a.Priority)
 	hasRareFields := a.MaxSlots|a.UnreservedSlots|a.CachedTokens != 0 || a.ExcessTenant != 0 ||
 		a.MinRunTime|a.TokenInterval|a.MaxPromptDelay != 0
-	codec.Flags(c, &a.Preempt, &a.PreemptsBorrowed, &a.RejectEarly, &a.IsExclusive, &a.IsLight, &a.IsBurst, &hasRareFields)
+	codec.Flags(c, &a.Preempt, &a.PreemptsBorrowed, &a.RejectEarly, &a.IsExclusive, &a.IsLight, &hasRareFields)
 	if hasRareFields {
 		codec.Uint(c, &a.ExcessTenant)
 		codec.Uint(c, &a.MaxSlots)

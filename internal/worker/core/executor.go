@@ -27,7 +27,7 @@ func (h *Host) PreemptPrompt(now protocol.Time, reading *Job) {
 	} {
 		for job := list.first; job != nil; job = job.next {
 			isProtected := job.Assignment.Deadline != 0 && job.outcome.FirstToken == 0 &&
-				reading.mayYieldTo(now, &job.Assignment, job.arrival) &&
+				reading.mayYieldTo(now, &job.Assignment) &&
 				job.Size.GetMinPromptTokens() < reading.Size.PromptTokens
 			if isProtected && now.Sub(max(job.arrival, reading.start)) >= job.Assignment.MaxWait/sharedWaitDivisor {
 				h.cancelJob(now, reading, protocol.CodePreempted)

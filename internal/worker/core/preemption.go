@@ -9,9 +9,8 @@ import (
 // delayDivisor gives the part of its Deadline for which other jobs may delay a job on the worker.
 const delayDivisor = 4
 
-// mayYieldTo is the rule of preemption: it reports whether the running job yields, at now, to a job that has waited
-// since arrival.
-func (j *Job) mayYieldTo(now protocol.Time, waiting *protocol.Assignment, arrival protocol.Time) bool {
+// mayYieldTo is the rule of preemption: it reports whether the running job yields, at now, to a waiting one.
+func (j *Job) mayYieldTo(now protocol.Time, waiting *protocol.Assignment) bool {
 	switch {
 	case !waiting.Preempt || !j.isPreemptible():
 		return false
@@ -20,17 +19,8 @@ func (j *Job) mayYieldTo(now protocol.Time, waiting *protocol.Assignment, arriva
 	case j.Assignment.Priority == protocol.PriorityBestEffort:
 		return true
 	default:
-		return waiting.PreemptsBorrowed && (now >= j.start.Add(j.Assignment.MinRunTime) ||
-			j.Assignment.IsBurst && now >= arrival.Add(j.Worker.getMaxBorrowedWait(waiting)))
+		return waiting.PreemptsBorrowed && now >= j.start.Add(j.Assignment.MinRunTime)
 	}
-}
-
-// getMaxBorrowedWait returns how long a job waits for the MinRunTime of others.
-func (w *Worker) getMaxBorrowedWait(waiting *protocol.Assignment) time.Duration {
-	if waiting.Priority != protocol.PriorityConforming || waiting.Deadline == 0 {
-		return waiting.Timeout
-	}
-	return waiting.Deadline/delayDivisor - w.CancelDelay
 }
 
 // preemptJobs cancels running jobs until enough slots are free or being freed for each queued job
@@ -63,15 +53,14 @@ func (h *Host) preemptJobs(now protocol.Time, worker *Worker) {
 }
 
 // findJobToPreempt returns the job that loses least, or nil, and the slots of all jobs that yield to waiting.
-// Best-effort jobs go first, then those with IsLight, those past their MinRunTime, and the rest.
-// Within the first three classes, the loss is the slot time so far.
+// Best-effort jobs go first, then those with IsLight, the borrowed ones, and those of the ExcessTenant.
+// Within a class, the loss is the slot time so far.
 func (w *Worker) findJobToPreempt(now protocol.Time, waiting *Job) (best *Job, yieldingSlots int) {
 	var bestClass int
 	var bestLoss time.Duration
 	for priority := range protocol.PriorityBestEffort + 1 {
 		for job := w.running[priority].last; job != nil; job = job.previous {
-			isOwnProtectedJob := job.Tenant == waiting.Tenant && now < job.start.Add(job.Assignment.MinRunTime)
-			if isOwnProtectedJob || !job.mayYieldTo(now, &waiting.Assignment, waiting.arrival) {
+			if !job.mayYieldTo(now, &waiting.Assignment) {
 				continue
 			}
 			yieldingSlots += job.SlotCount
@@ -79,8 +68,6 @@ func (w *Worker) findJobToPreempt(now protocol.Time, waiting *Job) (best *Job, y
 			loss := runTime * time.Duration(job.SlotCount)
 			if job.Assignment.IsLight {
 				class++
-			} else if runTime < job.Assignment.MinRunTime {
-				class, loss = class+1, -runTime // The oldest one is the least likely to meet its own deadline.
 			}
 			if best == nil || class < bestClass || class == bestClass && loss < bestLoss {
 				best, bestClass, bestLoss = job, class, loss
@@ -92,12 +79,10 @@ func (w *Worker) findJobToPreempt(now protocol.Time, waiting *Job) (best *Job, y
 
 // scheduleAfterMinRunTime wakes a queued job when the next borrowed job yields to it.
 func (h *Host) scheduleAfterMinRunTime(now protocol.Time, job *Job) {
-	wakeup, waitEnd := job.deadline, job.arrival.Add(job.Worker.getMaxBorrowedWait(&job.Assignment))
+	wakeup := job.deadline
 	for other := job.Worker.running[protocol.PriorityBorrowed].first; other != nil; other = other.next {
-		for _, end := range [...]protocol.Time{other.start.Add(other.Assignment.MinRunTime), waitEnd} {
-			if end > now {
-				wakeup = min(wakeup, end)
-			}
+		if end := other.start.Add(other.Assignment.MinRunTime); end > now {
+			wakeup = min(wakeup, end)
 		}
 	}
 	h.timers.Schedule(&job.timer, wakeup)

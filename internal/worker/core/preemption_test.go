@@ -33,12 +33,12 @@ func TestBorrowedJobKeepsItsSlotForItsMinRunTime(t *testing.T) {
 	}{
 		"another borrowed job":        {[]option{borrowed, withDeadline(time.Second)}, time.Second},
 		"a job without a deadline":    {nil, time.Second},
-		"a protected job's deadline":  {[]option{withDeadline(time.Second)}, time.Second / 4},
+		"a protected job's deadline":  {[]option{withDeadline(time.Second)}, time.Second},
 		"its own contract's deadline": {[]option{withDeadline(time.Second), withTenant(7)}, time.Second},
 	} {
 		f := newFixture(core.NewDefaultLimits(), 1, 0)
 		f.sendDispatch(1, borrowed, withTenant(7), func(d *protocol.Dispatch) {
-			d.Assignment.MinRunTime, d.Assignment.IsBurst = time.Second, true
+			d.Assignment.MinRunTime = time.Second
 		})
 		f.sendDispatch(2, append(test.waiting, withPreemption(0))...)
 		f.advanceTime(test.preemptedAt - time.Millisecond)

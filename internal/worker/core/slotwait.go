@@ -64,7 +64,7 @@ func (w *Worker) expectsSlots(now protocol.Time, dispatch *protocol.Dispatch) bo
 		for job := w.running[priority].first; job != nil && missingCount > 0; job = job.next {
 			// An exclusive job may be in a prompt that cannot be cancelled.
 			if !job.Assignment.IsExclusive &&
-				(job.mayYieldTo(now.Add(limit), assignment, now) || w.durations.predictRemaining(now, job) <= limit) {
+				(job.mayYieldTo(now.Add(limit), assignment) || w.durations.predictRemaining(now, job) <= limit) {
 				missingCount -= job.SlotCount
 			}
 		}
