@@ -13,14 +13,22 @@ import (
 	"github.com/floorguard/floorguard/internal/worker/core"
 )
 
-const maxRepeatedFieldBytes = 1024
+const (
+	maxRepeatedFieldBytes = 1024
+	// maxPartBytes bounds the inputs of a part of several, so that it ends within about one step of the server.
+	maxPartBytes = 32 << 10
+	// A part leaves this fraction of the worker's slots to other jobs.
+	freeSlotDivisor = 4
+)
 
-// embeddingBatch sends the inputs of an embeddings request in parts of one input for each of the job's slots, and
-// joins the responses. llama.cpp runs a closed batch to its end, and Ollama shows no progress during one.
+// embeddingBatch sends the inputs of an embeddings request in parts of one input for each slot, and joins the
+// responses. A server runs each input as a sequence, and may run a closed batch to its end.
 type embeddingBatch struct {
 	// fields are the request's. inputs are the JSON values of those that have not been sent.
 	fields jsonObject
 	inputs []string
+	// extraSlots are reserved for the current part, besides the job's.
+	extraSlots int
 	// rows is the JSON of the embeddings so far, with commas.
 	rows     blockBuffer
 	rowCount int
@@ -29,8 +37,7 @@ type embeddingBatch struct {
 
 // newEmbeddingBatch returns nil if the request needs only one part.
 func newEmbeddingBatch(request *rewrittenRequest, job *core.Job) *embeddingBatch {
-	isSplit := request.profile.usesLlamaCppServer() || request.profile.progress == progressOllama
-	if !isSplit || job.Endpoint != protocol.EndpointEmbeddings {
+	if job.Endpoint != protocol.EndpointEmbeddings {
 		return nil
 	}
 	batch := new(embeddingBatch)
@@ -55,10 +62,41 @@ func newEmbeddingBatch(request *rewrittenRequest, job *core.Job) *embeddingBatch
 	return batch
 }
 
-// sendNextPart reuses the call's exchange, so after that has been closed the part fails unsent.
+// reserveExtraSlots widens the next part with idle slots. On llama.cpp and Ollama it does not, because each input
+// delays all slots, and the leader allows for only one.
+func (b *Backend) reserveExtraSlots(c *call) {
+	batch, w := c.batch, b.worker
+	if c.request.ignoresClose {
+		return
+	}
+	b.driver.Update(func(_ protocol.Time, host *core.Host) {
+		byteCount := 0
+		for index, input := range batch.inputs {
+			if byteCount += len(input); index < c.job.SlotCount {
+				continue
+			}
+			hasRoom := w.GetQueueLength() == 0 && w.GetUsedSlots() < int(w.Slots-w.Slots/freeSlotDivisor)
+			if byteCount > maxPartBytes || !hasRoom || !host.ReserveSlot(w) {
+				return
+			}
+			batch.extraSlots++
+		}
+	})
+}
+
+// releaseExtraSlots accepts a nil batch.
+func (e *embeddingBatch) releaseExtraSlots(now protocol.Time, host *core.Host, w *core.Worker) {
+	for e != nil && e.extraSlots > 0 {
+		e.extraSlots--
+		host.ReleaseSlot(now, w)
+	}
+}
+
+// sendNextPart uses the driver. It reuses the call's exchange, so after that has been closed the part fails unsent.
 func (b *Backend) sendNextPart(c *call) {
 	batch, part := c.batch, c.request
-	inputCount := min(len(batch.inputs), c.job.SlotCount)
+	b.reserveExtraSlots(c)
+	inputCount := min(len(batch.inputs), c.job.SlotCount+batch.extraSlots)
 	batch.fields.setField("input", "["+strings.Join(batch.inputs[:inputCount], ",")+"]")
 	batch.inputs = batch.inputs[inputCount:]
 	part.body = batch.fields.encodeObject()
@@ -85,8 +123,9 @@ func (r *partRelay) finishPart(err error) {
 	response := aliasString(completion.Body)
 	data := gjson.Get(response, "data")
 	err = batch.addRows(data, b.maxOutputBytes)
-	b.driver.Update(func(now protocol.Time, _ *core.Host) {
+	b.driver.Update(func(now protocol.Time, host *core.Host) {
 		b.recordPart(now, c)
+		batch.releaseExtraSlots(now, host, b.worker)
 		if c.isCancelled {
 			err = net.ErrClosed
 		}

@@ -8,11 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
+	"github.com/floorguard/floorguard/internal/worker/core"
 )
 
 const batchRequest = `{"model":"m","input":["one","two words","three","four","the fifth input"]}`
@@ -76,16 +77,33 @@ func TestBatchWithAFailedPartIsNotBilled(t *testing.T) {
 }
 
 func TestBatchStaysWithinTheSlotsOfAnyServer(t *testing.T) {
-	knownbug.ExpectFailure(t, "inputs in one request", func(t *testing.T) {
-		var inputCount atomic.Int64
-		config := startMock(t, func(writer http.ResponseWriter, request *http.Request) {
-			inputCount.CompareAndSwap(0, gjson.Get(readBody(request), "input.#").Int())
-			writeFlushed(writer, `{"data":[{"index":0,"embedding":[1]}]}`)
-		}, nil)
-		f := startFixture(t, config, 2, 0)
-		f.waitForResult(f.submitRequest(protocol.EndpointEmbeddings, batchRequest))
-		require.LessOrEqual(t, inputCount.Load(), int64(2), "inputs in one request")
-	})
+	partSizes := make(chan int, 5)
+	var f *fixture
+	config := startMock(t, func(writer http.ResponseWriter, request *http.Request) {
+		var rows []string
+		for index := range gjson.Get(readBody(request), "input").Array() {
+			rows = append(rows, fmt.Sprintf(`{"index":%d,"embedding":[1]}`, index))
+		}
+		f.Update(func(protocol.Time, *core.Host) { assert.Equal(t, len(rows), f.backend.worker.GetUsedSlots()) })
+		partSizes <- len(rows)
+		writeFlushed(writer, `{"data":[`+strings.Join(rows, ",")+`]}`)
+	}, nil)
+	f = startFixture(t, config, 4, 0)
+	result, _ := f.waitForResult(f.submitRequest(protocol.EndpointEmbeddings, batchRequest))
+	require.JSONEq(t, "[0,1,2,3,4]", gjson.GetBytes(result.Body, "data.#.index").Raw)
+	require.Equal(t, []int{3, 2}, []int{<-partSizes, <-partSizes})
+	f.waitUntil("free slots", func() bool { return f.backend.worker.GetUsedSlots() == 0 })
+}
+
+func TestCancelledBatchReleasesItsExtraSlots(t *testing.T) {
+	f := startFixture(t, startMock(t, func(_ http.ResponseWriter, request *http.Request) {
+		readBody(request)
+		<-request.Context().Done()
+	}, nil), 4, 0)
+	id := f.submitRequest(protocol.EndpointEmbeddings, batchRequest)
+	f.waitUntil("a part of 3 inputs", func() bool { return f.backend.worker.GetUsedSlots() == 3 })
+	f.cancelRequest(id)
+	f.waitUntil("free slots", func() bool { return f.backend.worker.GetUsedSlots() == 0 })
 }
 
 func TestEmbeddingModelOfLlamaCppIsRecognizedWithoutSlots(t *testing.T) {

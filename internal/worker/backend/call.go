@@ -133,7 +133,7 @@ func (b *Backend) sendCall(c *call, body []byte) {
 
 func (b *Backend) sendRewrittenCall(c *call) {
 	if c.batch = newEmbeddingBatch(&c.request, c.job); c.batch != nil {
-		b.sendNextPart(c)
+		go b.sendNextPart(c)
 		return
 	}
 	c.relay = relay{backend: b, call: c, request: &c.request, counter: newTokenCounter(&c.request)}
@@ -217,6 +217,7 @@ func (b *Backend) completeCall(now protocol.Time, host *core.Host, c *call, comp
 			Tokens: completion.Tokens, FirstToken: c.firstToken, HealthyService: now.Sub(c.start)})
 	}
 	needsSlot := b.removeCall(now, c, hasSucceeded)
+	defer c.batch.releaseExtraSlots(now, host, b.worker)
 	if needsSlot {
 		b.hasProbeSlot = true
 		host.CompleteAndReserveSlot(now, c.job, completion)

@@ -49,12 +49,9 @@ func (b *Backend) updateCancelDelay(ctx context.Context, p *profile, probeLatenc
 	switch {
 	case isMeasured && delay >= 0 && !p.isKnownToCancelPrompts():
 		b.prompts = b.measureUncancellablePrefill(ctx, p, delay)
-	case p.progress == progressOllama, p.isLlamaCpp, p.usesLlamaCppServer() && delay < 0:
+	case p.progress == progressOllama, p.usesLlamaCppServer():
 		// The prompt of a unary request is known to delay all slots until its end, so none is closed to find that out.
-		b.prompts = b.measurePrefill(ctx, p, p.endpoint)
-	case p.usesLlamaCppServer():
-		// It reads a cancelled input to its end. Without --embeddings it refuses the first one, which gives 0.
-		b.prompts = b.measurePrefill(ctx, p, protocol.EndpointEmbeddings)
+		b.prompts = b.measurePrefill(ctx, p)
 	case isMeasured:
 		b.prompts = promptTiming{}
 	default:

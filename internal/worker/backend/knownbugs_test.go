@@ -167,12 +167,3 @@ func TestStartingWorkerDoesNotDelayASharedServer(t *testing.T) {
 		require.Less(t, longestTime, 75*time.Millisecond, reason)
 	})
 }
-
-func TestEmbeddingTimeDoesNotLimitCancellableChats(t *testing.T) {
-	t.Parallel()
-	const reason = "the worker declares the prompts of chats uncancellable"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		f, _ := startPromptTimingFixture(t, time.Millisecond)
-		require.Zero(t, f.backend.worker.PrefillTokenTime, reason)
-	})
-}

@@ -5,8 +5,6 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
-
-	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 const (
@@ -28,7 +26,6 @@ const (
 
 // promptTiming is the time of a server's prompts. The zero value says that they delay no other job.
 type promptTiming struct {
-	endpoint protocol.Endpoint
 	// duration is the time that the longest prompt, of wordCount, adds to a probe.
 	wordCount int
 	duration  time.Duration
@@ -48,7 +45,7 @@ func (t promptTiming) getTokenTime() time.Duration {
 // measureUncancellablePrefill closes several long prompts. If the next prompt then waits for much of their summed time,
 // and not just for one batch, the server reads them to their end.
 func (b *Backend) measureUncancellablePrefill(ctx context.Context, p *profile, cancelDelay time.Duration) promptTiming {
-	timing := b.measurePrefill(ctx, p, p.endpoint)
+	timing := b.measurePrefill(ctx, p)
 	if timing.wordCount == 0 {
 		return timing
 	}
@@ -61,7 +58,7 @@ func (b *Backend) measureUncancellablePrefill(ctx context.Context, p *profile, c
 		})
 	}
 	requests.Wait()
-	latency, _, err := b.samplePrompt(ctx, p, p.endpoint, timing.wordCount, 1)
+	latency, _, err := b.samplePrompt(ctx, p, timing.wordCount, 1)
 	hasWaited := latency-p.probeTime-timing.duration-cancelDelay > time.Duration(promptCount)*timing.duration/3
 	if !hasWaited && !isOverloadStatus(getProbeStatus(err)) {
 		return promptTiming{}
@@ -70,15 +67,15 @@ func (b *Backend) measureUncancellablePrefill(ctx context.Context, p *profile, c
 }
 
 // measurePrefill times ever longer prompts while the server accepts them.
-func (b *Backend) measurePrefill(ctx context.Context, p *profile, endpoint protocol.Endpoint) promptTiming {
-	t := promptTiming{endpoint: endpoint}
+func (b *Backend) measurePrefill(ctx context.Context, p *profile) promptTiming {
+	var t promptTiming
 	// On a slow server, a prompt must also be long beside that of a probe.
 	for count := minPromptWords; count <= maxPromptWords && t.duration < max(targetPrefillTime, p.probeTime); count *= 2 {
-		latency, tokenCount, err := b.samplePrompt(ctx, p, endpoint, count, 1)
+		latency, tokenCount, err := b.samplePrompt(ctx, p, count, 1)
 		if err == nil && latency-p.probeTime >= referencePrefillTime {
 			// The shorter of two times excludes a stall of the machine.
 			var second time.Duration
-			second, _, err = b.samplePrompt(ctx, p, endpoint, count, 1)
+			second, _, err = b.samplePrompt(ctx, p, count, 1)
 			latency = min(latency, second)
 		}
 		if err != nil {
@@ -96,7 +93,7 @@ func (b *Backend) measurePrefill(ctx context.Context, p *profile, endpoint proto
 		return promptTiming{}
 	}
 	// A referenceTime from a worse moment than duration's would later shrink that too far.
-	if latency, _, err := b.samplePrompt(ctx, p, endpoint, t.referenceWords, referenceSampleCount); err == nil {
+	if latency, _, err := b.samplePrompt(ctx, p, t.referenceWords, referenceSampleCount); err == nil {
 		t.referenceTime = min(t.referenceTime, latency)
 	}
 	return t
@@ -106,13 +103,10 @@ func (b *Backend) measurePrefill(ctx context.Context, p *profile, endpoint proto
 func (b *Backend) samplePrompt(
 	ctx context.Context,
 	p *profile,
-	endpoint protocol.Endpoint,
 	wordCount, sampleCount int,
 ) (latency time.Duration, tokenCount int64, err error) {
-	target := *p
-	target.endpoint = endpoint
 	latency, _, err = b.sampleTime(sampleCount, func() error {
-		body, err := b.sendProbe(ctx, b.buildPromptProbe(&target, wordCount, false))
+		body, err := b.sendProbe(ctx, b.buildPromptProbe(p, wordCount, false))
 		if err != nil {
 			return err
 		}

@@ -153,7 +153,7 @@ func (b *Backend) learnServer(ctx context.Context) error {
 	var stopsOnHalfClose bool
 	b.driver.Update(func(_ protocol.Time, host *core.Host) {
 		b.declareUnaryTokenTime(host, p)
-		b.worker.SharesSteps = !p.isLlamaCpp && p.progress != progressOllama && !p.hasOllamaFingerprint
+		b.worker.SharesSteps = !p.isLlamaCpp && !p.isOllama()
 		cancelDelay = b.worker.CancelDelay.String()
 		prefillTokenTime = b.worker.PrefillTokenTime
 		stopsOnHalfClose = b.stopsOnHalfClose

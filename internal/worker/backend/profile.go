@@ -39,7 +39,7 @@ type profile struct {
 	acceptsIgnoreEOS         bool
 	// hasEventUsage says that continuous_usage_stats puts the usage of its choice into each event.
 	hasEventUsage bool
-	// isLlamaCpp says that responses have llama.cpp's timings. That server reports the usage of only one
+	// isLlamaCpp says that llama.cpp generates the responses. That server reports the usage of only one
 	// choice, and continues a closed unary request while others stream. See prepareLlamaCppStream.
 	isLlamaCpp bool
 	// hasLlamaCppProperties says that the server has llama.cpp's /props, as it does even without /slots.
@@ -66,10 +66,12 @@ func (p *profile) getLimitField(endpoint protocol.Endpoint) string {
 	return maxTokensField
 }
 
-// usesLlamaCppServer is isLlamaCpp, and also true with an embedding model, whose responses have no timings.
+// usesLlamaCppServer is isLlamaCpp, and also true with an embedding model.
 func (p *profile) usesLlamaCppServer() bool {
 	return p.isLlamaCpp || p.hasLlamaCppProperties || p.progress == progressSlots
 }
+
+func (p *profile) isOllama() bool { return p.progress == progressOllama || p.hasOllamaFingerprint }
 
 // isKnownToCancelPrompts is true of llama.cpp, vLLM and SGLang, which stop a closed prompt between two batches.
 func (p *profile) isKnownToCancelPrompts() bool {
@@ -188,6 +190,7 @@ func (b *Backend) learnProfile(ctx context.Context) (*profile, error) {
 		p.hasLlamaCppProperties = b.fetchGenerationSettings(ctx).Get("params").IsObject()
 	}
 	if p.usesLlamaCppServer() {
+		p.isLlamaCpp = p.endpoint != protocol.EndpointEmbeddings // A proxy may remove the timings.
 		p.addsBOSToken = b.checkBOSToken(ctx)
 		p.samplingDefaults = b.fetchGenerationSettings(ctx).Get("params").Raw
 	}

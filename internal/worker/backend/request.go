@@ -71,6 +71,9 @@ func (b *Backend) rewriteRequest(p *profile, c *call, body []byte) (request rewr
 	if err := fields.checkFatalInputs(p, job.Endpoint); err != nil {
 		return request, err
 	}
+	if err := fields.checkJointSequences(p, job); err != nil {
+		return request, err
+	}
 	if request.validator, err = fields.prepareSchemas(p, c); err != nil {
 		return request, err
 	}

@@ -282,7 +282,8 @@ func (r *relay) handleEvent(data []byte) error {
 		dropUsage:   summary.choiceCount > 0 && r.request.hidesEventUsage,
 		dropTimings: summary.hasContent && r.request.hidesEventTimings && !d.usage.IsObject(),
 	}
-	if r.request.profile.isLlamaCpp && len(r.counter.sequences.others) > 0 && d.usage.IsObject() {
+	if r.request.profile.isLlamaCpp && len(r.counter.sequences.others) > 0 && d.usage.IsObject() ||
+		r.sequences != nil && summary.choiceCount == 0 && d.usage.IsObject() {
 		changes.usage = formatUsage(r.counter.prompt, r.counter.completion)
 	}
 	scratch.encodeEvent(changes)

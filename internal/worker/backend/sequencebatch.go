@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"fmt"
 	"math"
 	"net"
 	"strconv"
@@ -14,7 +15,7 @@ import (
 )
 
 // sequenceBatch sends a request with more sequences than the job has slots as consecutive streams, which one relay
-// joins. llama.cpp would run it on all of its slots, including those of other workers, and queue the rest.
+// joins. A server would run it on all of its slots, including those of other workers, and queue the rest.
 // Each part of a unary request is one sequence (runUnaryParts).
 type sequenceBatch struct {
 	fields jsonObject
@@ -35,14 +36,15 @@ type sequenceBatch struct {
 // newSequenceBatch returns nil if the request needs only one part.
 func newSequenceBatch(request *rewrittenRequest, job *core.Job) *sequenceBatch {
 	sequenceCount := int(job.Size.GetSequences())
-	if !request.profile.isLlamaCpp || sequenceCount == 1 {
+	// Ollama runs one sequence, whatever the request asks for.
+	if p := request.profile; sequenceCount == 1 || p.isOllama() || !p.isLlamaCpp && sequenceCount <= job.SlotCount {
 		return nil
 	}
 	slotCount := job.SlotCount
 	if !request.isStream {
 		slotCount = 1
 	}
-	hasMedia := job.Endpoint == protocol.EndpointChatCompletions &&
+	hasMedia := request.profile.isLlamaCpp && job.Endpoint == protocol.EndpointChatCompletions &&
 		hasMediaPart(gjson.Get(aliasString(request.body), "messages"))
 	if sequenceCount <= slotCount && !hasMedia {
 		return nil
@@ -66,6 +68,17 @@ func newSequenceBatch(request *rewrittenRequest, job *core.Job) *sequenceBatch {
 		batch.seed = int64(uint32(seed.Int()))
 	}
 	return batch
+}
+
+// checkJointSequences refuses a request whose sequences depend on each other, if they exceed the job's slots.
+func (o *jsonObject) checkJointSequences(p *profile, job *core.Job) error {
+	isJoint := o.getField("use_beam_search") == "true" ||
+		gjson.Parse(o.getField("best_of")).Int() > max(gjson.Parse(o.getField("n")).Int(), 1)
+	if count := int(job.Size.GetSequences()); isJoint && count > job.SlotCount && !p.isLlamaCpp && !p.isOllama() {
+		return fmt.Errorf("best_of or use_beam_search needs %d sequences at once, and the worker has %d slots",
+			count, job.SlotCount)
+	}
+	return nil
 }
 
 // hasMediaPart reports whether one of a chat's messages has a content part other than text.
@@ -135,6 +148,7 @@ func (r *relay) continueSequences() {
 	isCancelled := false
 	r.backend.driver.Update(func(protocol.Time, *core.Host) { isCancelled = r.call.isCancelled })
 	r.head, r.scanner = httpclient.Head{}, eventScanner{}
+	r.counter.beginPart(r.sequences.endIndex%r.sequences.choicesPerPrompt != 0)
 	if isCancelled {
 		r.HandleEnd(net.ErrClosed)
 	} else {

@@ -19,6 +19,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/testing/mockserver"
 	"github.com/floorguard/floorguard/internal/worker/core"
 )
 
@@ -236,4 +237,41 @@ func TestStreamedListWithAnInvalidPromptDeliversNothing(t *testing.T) {
 		result, _ := runList(prompt)
 		assert.True(t, result.Outcome.Billed, "%s: %s", prompt, result.Body)
 	}
+}
+
+func TestBatchingServerGetsNoMoreSequencesThanTheWorkerHasSlots(t *testing.T) {
+	for _, serverConfig := range []mockserver.Config{
+		{Dialect: mockserver.VLLM}, {Dialect: mockserver.SGLang}, {Dialect: mockserver.VLLM, RejectUnknownFields: true},
+	} {
+		serverConfig.Model, serverConfig.Slots, serverConfig.TokenInterval = "m", 8, time.Millisecond
+		server := httptest.NewServer(mockserver.New(serverConfig))
+		t.Cleanup(server.Close)
+		config := NewDefaultConfig()
+		config.URL, config.MeasureCancelDelay, config.AllowSharedCache = server.URL, false, true
+		recorder := startRecordingProxy(t, &config)
+		whole, split := startFixture(t, config, 8, 0), startFixture(t, config, 2, 0)
+		for _, fields := range []string{
+			`"prompt":["a","b b","c c c","d","e"]`, `"prompt":["a","b b"],"n":3`, `"prompt":["a","b b"],"n":2`,
+			`"messages":[{"role":"user","content":"a b"}],"n":5`,
+		} {
+			for _, mode := range []string{"", `"stream":true,"stream_options":{"include_usage":true},`} {
+				body := `{"model":"m","max_tokens":3,` + mode + fields + `}`
+				expected, _ := whole.waitForResult(whole.submitRequest(getEndpoint(body), body))
+				recorder.takeSequenceCounts()
+				actual, stream := split.waitForResult(split.submitRequest(getEndpoint(body), body))
+				assert.LessOrEqual(t, slices.Max(recorder.takeSequenceCounts()), 2, body)
+				require.True(t, actual.Outcome.Billed && !actual.Outcome.Estimated, "%s: %s", body, actual.Body)
+				usage := formatUsage(int64(expected.Outcome.PromptTokens), int64(expected.Outcome.CompletionTokens))
+				assert.Equal(t, usage, formatUsage(int64(actual.Outcome.PromptTokens), int64(actual.Outcome.CompletionTokens)))
+				assert.Equal(t, 1, strings.Count(stream+string(actual.Body), `"usage":`+usage), "%s: %s", body, stream)
+			}
+		}
+	}
+}
+
+func TestBeamSearchBeyondTheSlotsIsRefused(t *testing.T) {
+	f := startFixture(t, startMock(t, nil, nil), 2, 0)
+	result, _ := f.runChat(`{"n":3,"use_beam_search":true}`)
+	require.EqualValues(t, http.StatusBadRequest, result.Outcome.BackendStatus)
+	require.Contains(t, string(result.Body), "needs 3 sequences at once")
 }

@@ -73,7 +73,7 @@ func (b *Backend) sampleProbeTime(ctx context.Context, p *profile) (*profile, ti
 // that of a step with full slots.
 func (b *Backend) declareUnaryTokenTime(host *core.Host, p *profile) {
 	var tokenTime time.Duration
-	if p.isLlamaCpp && p.endpoint != protocol.EndpointEmbeddings {
+	if p.isLlamaCpp {
 		tokenTime = max(p.probeTime, time.Microsecond)
 	}
 	host.SetUnaryTokenTime(b.worker, tokenTime)
@@ -122,7 +122,7 @@ func (b *Backend) repeatDueTimings(ctx context.Context) {
 		b.driver.Update(func(_ protocol.Time, host *core.Host) { b.declareUnaryTokenTime(host, p) })
 	}
 	if t := &b.prompts; t.wordCount != 0 && !b.hasQueuedJobs() {
-		sample, _, err := b.samplePrompt(ctx, p, t.endpoint, t.referenceWords, referenceSampleCount)
+		sample, _, err := b.samplePrompt(ctx, p, t.referenceWords, referenceSampleCount)
 		if err == nil && isMuchShorter(sample, t.referenceTime) {
 			t.duration, t.referenceTime = time.Duration(float64(t.duration)*float64(sample)/float64(t.referenceTime)), sample
 			b.driver.Update(b.declarePrefillTokenTime)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
@@ -84,5 +85,15 @@ func TestTokenTimesOfAnOverloadAreReplaced(t *testing.T) {
 	f.waitUntil("shorter token times", func() bool {
 		w := f.backend.worker
 		return w.UnaryTokenTime < initial.UnaryTokenTime/2 && w.PrefillTokenTime < initial.PrefillTokenTime/2
+	})
+}
+
+// The leader applies PrefillTokenTime to no stream of a worker with a UnaryTokenTime that can cancel.
+func TestEmbeddingTimeDoesNotLimitCancellableChats(t *testing.T) {
+	t.Parallel()
+	f, _ := startPromptTimingFixture(t, time.Millisecond)
+	f.Update(func(protocol.Time, *core.Host) {
+		assert.Positive(t, f.backend.worker.UnaryTokenTime)
+		assert.Positive(t, f.backend.worker.CancelDelay)
 	})
 }

@@ -50,6 +50,9 @@ type tokenCounter struct {
 	isPerChoice bool
 	// runningTotal is the latest event's usage, while that may cover all choices.
 	runningTotal core.Tokens
+	// earlier is the totals of the stream's earlier parts, and repeatsPrompt says that they include this part's prompt.
+	earlier       core.Tokens
+	repeatsPrompt bool
 	// lastToken is the text of Ollama's latest event, which repeatCount earlier events in a row have had too.
 	lastToken   string
 	repeatCount int
@@ -101,7 +104,7 @@ func (t *tokenCounter) getTokens() core.Tokens {
 		Prompt:      uint32(min(t.prompt, math.MaxUint32)),
 		Completion:  uint32(min(t.completion, math.MaxUint32)),
 		Cached:      uint32(min(t.cached, math.MaxUint32)),
-		IsEstimated: !t.hasPromptCount || t.estimatedCount > 0,
+		IsEstimated: !t.hasPromptCount || t.estimatedCount > 0 || t.earlier.IsEstimated,
 	}
 	if t.runningTotal.IsEstimated {
 		tokens = t.runningTotal
@@ -224,8 +227,7 @@ func (t *tokenCounter) addDocument(d *document) (summary documentSummary, err er
 			Prompt: uint32(prompt), Cached: uint32(cached), Completion: uint32(completion), IsEstimated: isAmbiguous,
 		}
 	default:
-		t.setTotals(prompt, completion)
-		t.cached = cached
+		t.setTotals(promptCount{prompt, cached}, completion)
 	}
 	return summary, nil
 }
@@ -265,9 +267,18 @@ func (t *tokenCounter) addSequenceReport(index int64, prompt promptCount, comple
 	t.hasPromptCount = true
 }
 
-// setTotals takes the counts of the whole response so far.
-func (t *tokenCounter) setTotals(prompt, completion int64) {
-	t.prompt, t.completion = prompt, completion
+// beginPart precedes each part of a sequenceBatch after the first.
+func (t *tokenCounter) beginPart(repeatsPrompt bool) {
+	t.earlier, t.repeatsPrompt = t.getTokens(), repeatsPrompt
+}
+
+// setTotals takes the counts of the server's whole response so far.
+func (t *tokenCounter) setTotals(prompt promptCount, completion int64) {
+	if t.repeatsPrompt {
+		prompt = promptCount{}
+	}
+	t.prompt, t.cached = int64(t.earlier.Prompt)+prompt.tokens, int64(t.earlier.Cached)+prompt.cached
+	t.completion = int64(t.earlier.Completion) + completion
 	t.summedCompletion += completion
 	t.hasPromptCount = true
 	t.estimatedCount = 0
