@@ -75,6 +75,9 @@ type Job struct {
 	startsBy protocol.Time
 
 	losses []loss // oldest first
+	// unreachedWorker is the last one to which the gateway could not deliver the job, at unreachedAt.
+	unreachedWorker *worker
+	unreachedAt     protocol.Time
 	// rejectingWorker has rejected the job last.
 	rejectingWorker *worker
 

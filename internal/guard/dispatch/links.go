@@ -61,8 +61,13 @@ func (p *pool) hasWorkingLink(gateway protocol.Incarnation) bool {
 	return slots > 0
 }
 
-// isLinkAvoided reports whether the job's gateway has failed to reach w, and no trial is due.
+// isLinkAvoided reports whether the job's gateway has failed to reach w, and no trial is due, or the job itself has
+// just failed to reach w's address.
 func (w *worker) isLinkAvoided(now protocol.Time, job *Job) bool {
+	if job.unreachedWorker != nil && job.unreachedWorker.addressHash == w.addressHash && w.pool.addressCount > 1 &&
+		now.Sub(job.unreachedAt) < minTrialInterval {
+		return true
+	}
 	link := w.pool.failedLinks[job.Gateway][w]
 	if link == nil || w.state > stateSlow {
 		return false

@@ -78,3 +78,24 @@ func TestUnreachableWorkerIsTriedOnceConformingJobsFillTheOthers(t *testing.T) {
 		})
 	}
 }
+
+// Only the first failure is known, and the other workers of that address have free slots.
+func TestUndeliveredJobAvoidsTheAddress(t *testing.T) {
+	for _, workerCount := range []int{16, 516} {
+		setup := newScenario(fastCancel, shortCommit)
+		setup.workers, setup.workersPerAddress, setup.tenants = workerCount, workerCount/2, []tenantSpec{{floorRPS: 100}}
+		for gateway := range protocol.Incarnation(50) {
+			s := New(Config{Seed: uint64(gateway)})
+			s.SetCatalog(testEpoch, setup.buildCatalog())
+			job := newJob(assuredTenant, testEpoch)
+			job.Gateway = gateway + 1
+			s.Submit(testEpoch, job)
+			failed := job.worker
+			s.Unassign(testEpoch, job, true)
+			s.Enqueue(testEpoch, job)
+			next, _ := s.Next(testEpoch)
+			require.NotNil(t, next)
+			require.NotEqual(t, failed.addressHash, next.worker.addressHash)
+		}
+	}
+}

@@ -86,7 +86,9 @@ func (s *Scheduler) SetCatalog(now protocol.Time, next *catalog.Catalog) {
 func (s *Scheduler) prepareJob(now protocol.Time, job *Job) *pool {
 	job.flow = s.inventory.getFlow(&job.Features)
 	p := job.flow.pool
-	job.subset = p.countGatewayJob(job.Gateway)
+	if job.subset = p.countGatewayJob(job.Gateway); job.unreachedWorker != nil {
+		job.subset = nil // Its workers are adjacent, so they tend to fail together.
+	}
 	job.rank = rankBestEffort
 	job.isTimely = job.Class == protocol.Assured && job.Conforming && !job.isLate(now) &&
 		(job.Features.Size.Sequences <= 1 || job.rejectionCount < maxEarlyRejections)
@@ -209,6 +211,7 @@ func (s *Scheduler) Unassign(now protocol.Time, job *Job, suspectWorker bool) {
 	job.recordLoss(now)
 	job.worker.undoLargePrompt(job)
 	if suspectWorker {
+		job.unreachedWorker, job.unreachedAt = job.worker, now
 		job.worker.recordDeliveryFailure(now, job.Gateway)
 	} else {
 		job.worker.recordRejection(now, job)
