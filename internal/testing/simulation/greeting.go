@@ -45,6 +45,8 @@ func (k *socket) sendKeepalives(interval time.Duration, lostCount int) {
 		isBlocked := local.isBlocked(local.machine, remote.machine) || local.isBlocked(remote.machine, local.machine)
 		switch {
 		case k.closed:
+		case len(k.unsent) > 0 && k.unsent[0].frame == frameHello: // It has been unacknowledged for interval.
+			k.Close()
 		case isBlocked && lostCount == 0:
 			k.sendKeepalives(interval, 1)
 		case isBlocked || k.peer.closed:
