@@ -64,6 +64,8 @@ type http2Conn struct {
 	// sendQueue has the streams that have unsent data and a window for it, in the order of their turns.
 	sendQueue                    []*stream
 	sendWindow, streamSendWindow int64
+	// outputLimit is between minOutputLimit and maxOutputLimit.
+	outputLimit int
 	// writeDeadline is that of the streams in sendQueue. sentBytes counts the data of all streams.
 	writeDeadline time.Duration
 	sentBytes     int64
@@ -111,6 +113,7 @@ func (c *Conn) startHTTP2() {
 		Conn:             c,
 		frameSource:      io.MultiReader(bytes.NewReader(bytes.Clone(buffered)), c.stream),
 		streams:          make(map[uint32]*stream),
+		outputLimit:      minOutputLimit,
 		sendWindow:       initialWindowBytes,
 		streamSendWindow: initialWindowBytes,
 		controlCredits:   controlCreditsPerSweep,

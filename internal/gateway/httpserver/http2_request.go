@@ -59,7 +59,7 @@ type stream struct {
 
 	sendWindow int64
 	// unsent is the output that waits for a window or for the socket. It is charged to account.
-	unsent []byte
+	unsent bufferpool.Queue
 	// sentBytes counts the data that has been framed.
 	sentBytes               int64
 	isOutputEnded, isQueued bool
@@ -402,8 +402,8 @@ func (s *stream) abortLocked() {
 	if s.listener != nil {
 		go s.listener.HandleDisconnect() // The caller may hold the listener's own mutex.
 	}
-	s.account.outputBytes.Add(-int64(len(s.unsent)))
-	s.unsent = nil
+	s.account.outputBytes.Add(-int64(s.unsent.GetLength()))
+	s.unsent.Discard(s.unsent.GetLength())
 	if s.writeTracker != nil {
 		s.writeTracker.endOffset.Store(failedOffset)
 	}

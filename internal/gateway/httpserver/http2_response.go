@@ -9,9 +9,10 @@ import (
 	"golang.org/x/net/http2"
 )
 
-// maxBufferedOutputBytes bounds the data that a connection frames ahead of its socket. The rest waits in
-// its streams, which take turns, so a large response does not delay a small one.
-const maxBufferedOutputBytes = maxPooledOutputBytes * 3 / 4
+// http2Conn.outputLimit bounds the data that a connection frames ahead of its socket. The rest waits in
+// its streams, which take turns, so a large response does not delay a small one. The limit doubles whenever the
+// kernel accepts that much at once, so it stays near the free part of the kernel's own buffer.
+const minOutputLimit, maxOutputLimit = maxPooledOutputBytes * 3 / 4, 6 * maxPooledOutputBytes
 
 // The representations of RFC 7541 that responses use. They need no dynamic table, whose
 // search costs more than the few bytes that it saves on headers that mostly differ.
@@ -67,7 +68,7 @@ func (s *stream) EndStream() { s.EndResponse(true) }
 func (s *stream) GetUnsentBytes() int {
 	s.conn.mutex.Lock()
 	defer s.conn.mutex.Unlock()
-	return len(s.unsent)
+	return s.unsent.GetLength()
 }
 
 func (s *stream) Flush() {
@@ -84,7 +85,7 @@ func (h *http2Conn) flushUnlessReadingLocked() {
 
 // flushStreamsLocked writes the buffered frames, and then the streams' unsent data while the socket accepts it.
 func (h *http2Conn) flushStreamsLocked() {
-	for h.flushLocked(); len(h.sendQueue) > 0 && h.canSendLocked(); h.flushLocked() {
+	for h.flushFramesLocked(); len(h.sendQueue) > 0 && h.canSendLocked(); h.flushFramesLocked() {
 		for len(h.sendQueue) > 0 && h.canSendLocked() {
 			s := h.sendQueue[0]
 			h.sendQueue[0] = nil
@@ -95,9 +96,23 @@ func (h *http2Conn) flushStreamsLocked() {
 	}
 }
 
+// flushFramesLocked is flushLocked, and adapts outputLimit.
+func (h *http2Conn) flushFramesLocked() {
+	wasFull := h.isOutputFullLocked()
+	h.flushLocked()
+	if h.socket.hasBacklog() {
+		h.outputLimit = minOutputLimit
+	} else if wasFull {
+		h.outputLimit = min(2*h.outputLimit, maxOutputLimit)
+	}
+}
+
+func (h *http2Conn) isOutputFullLocked() bool {
+	return h.output != nil && len(*h.output) >= h.outputLimit
+}
+
 func (h *http2Conn) canSendLocked() bool {
-	return h.sendWindow > 0 && !h.closed && !h.socket.hasBacklog() &&
-		(h.output == nil || len(*h.output) < maxBufferedOutputBytes)
+	return h.sendWindow > 0 && !h.closed && !h.socket.hasBacklog() && !h.isOutputFullLocked()
 }
 
 func appendFrameHeader(output []byte, length int, kind http2.FrameType, flags http2.Flags, id uint32) []byte {
@@ -174,25 +189,28 @@ func (s *stream) writeDataLocked(data []byte, isLast bool) {
 		s.isOutputEnded = true
 		s.listener = nil
 	}
-	if len(s.unsent) == 0 {
+	if s.unsent.GetLength() == 0 {
 		s.writeDeadline = max(s.writeDeadline, h.server.getElapsed()+writeTimeout)
-		if len(data) == 0 && isLast || len(data) > 0 && s.sendWindow > 0 && len(h.sendQueue) == 0 && h.canSendLocked() {
-			data = s.writeFrameLocked(data)
+		if len(data) == 0 && isLast {
+			s.writeFrameLocked(nil, 0)
+		}
+		for len(data) > 0 && s.sendWindow > 0 && len(h.sendQueue) == 0 && h.canSendLocked() {
+			data = data[s.writeFrameLocked(data, len(data)):]
 		}
 	}
 	if len(data) == 0 {
 		return
 	}
-	s.unsent = append(s.unsent, data...)
+	s.unsent.Append(data)
 	if s.account.outputBytes.Add(int64(len(data))) > h.server.MaxAccountOutputBytes {
 		s.resetLocked(http2.ErrCodeEnhanceYourCalm)
 	}
 	s.enqueueLocked()
 }
 
-// writeFrameLocked buffers one DATA frame from the start of data, which is all of the stream's
-// output, and returns the rest.
-func (s *stream) writeFrameLocked(data []byte) []byte {
+// writeFrameLocked buffers one DATA frame from the start of data, and returns its length. data is the start of
+// the stream's remaining output, which has totalBytes.
+func (s *stream) writeFrameLocked(data []byte, totalBytes int) int {
 	h := s.conn
 	length := int(max(min(int64(len(data)), maxFrameBytes, s.sendWindow, h.sendWindow), 0))
 	s.sendWindow -= int64(length)
@@ -200,36 +218,32 @@ func (s *stream) writeFrameLocked(data []byte) []byte {
 	h.controlCredits += controlCreditsPerUse
 	s.recordDataFrameLocked()
 	s.recordProgressLocked(int64(length))
-	isLast := s.isOutputEnded && length == len(data)
+	isLast := s.isOutputEnded && length == totalBytes
 	var flags http2.Flags
 	if isLast {
 		flags = http2.FlagDataEndStream
 	}
-	output := h.getOutputLocked()
+	output := h.reserveOutputLocked(frameHeaderBytes + length)
 	*output = append(appendFrameHeader(*output, length, http2.FrameData, flags, s.id), data[:length]...)
 	if isLast {
 		s.finishLocked()
 	}
-	return data[length:]
+	return length
 }
 
 // sendUnsentLocked takes the stream's turn.
 func (s *stream) sendUnsentLocked() {
-	if len(s.unsent) == 0 || s.sendWindow <= 0 {
+	if s.unsent.GetLength() == 0 || s.sendWindow <= 0 {
 		return
 	}
-	rest := s.writeFrameLocked(s.unsent)
-	byteCount := len(s.unsent) - len(rest)
+	byteCount := s.writeFrameLocked(s.unsent.Peek(), s.unsent.GetLength())
 	s.account.outputBytes.Add(-int64(byteCount))
-	s.unsent = rest
-	if len(rest) == 0 {
-		s.unsent = nil
-	}
+	s.unsent.Discard(byteCount)
 	s.enqueueLocked()
 }
 
 func (s *stream) enqueueLocked() {
-	if len(s.unsent) > 0 && s.sendWindow > 0 && !s.isQueued {
+	if s.unsent.GetLength() > 0 && s.sendWindow > 0 && !s.isQueued {
 		s.isQueued = true
 		s.conn.sendQueue = append(s.conn.sendQueue, s)
 	}

@@ -79,7 +79,7 @@ func (s *socket) recordEndLocked(err error) {
 		return
 	}
 	s.hasEnded = true
-	s.sentBytes = s.writtenBytes - int64(max(len(s.backlog)-drainStepBytes, 0))
+	s.sentBytes = s.writtenBytes - int64(max(s.backlog.GetLength()-drainStepBytes, 0))
 	s.mayBeHalfClosed = errors.Is(err, io.EOF)
 	if s.mayBeHalfClosed {
 		s.sentBytes = s.writtenBytes // The backlog can still reach the client.

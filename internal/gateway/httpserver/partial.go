@@ -3,12 +3,7 @@ package httpserver
 import (
 	"net/http"
 	"strconv"
-
-	"github.com/floorguard/floorguard/internal/base/bufferpool"
 )
-
-// A buffer that gets several parts of a body in one round grows in few steps, because each step copies it.
-const bodyGrowthFactor, maxBodyGrowthBytes = 8, 512 << 10
 
 // StartResponse buffers the head of a response with status 200, whose body of byteCount bytes follows in parts.
 func (c *Conn) StartResponse(headers []byte, byteCount int64) {
@@ -23,12 +18,8 @@ func (c *Conn) StartResponse(headers []byte, byteCount int64) {
 func (c *Conn) WriteBody(data []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	output := c.getOutputLocked()
-	reservedBytes := len(data)
-	if length := len(*output); length+len(data) > cap(*output) && length >= len(data) {
-		reservedBytes = min(bodyGrowthFactor*length, maxBodyGrowthBytes) + len(data)
-	}
-	*output = append(bufferpool.Grow(*output, reservedBytes), data...)
+	output := c.reserveOutputLocked(len(data))
+	*output = append(*output, data...)
 }
 
 // EndResponse ends the exchange of StartResponse. Unless the body isComplete, the connection
@@ -50,7 +41,7 @@ func (c *Conn) GetUnsentBytes() (byteCount int) {
 	c.mutex.Unlock()
 	if c.socket.hasBacklog() {
 		c.socket.mutex.Lock()
-		byteCount += len(c.socket.backlog)
+		byteCount += c.socket.backlog.GetLength()
 		c.socket.mutex.Unlock()
 	}
 	return byteCount

@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"cmp"
 	"net/http"
 	"strconv"
 	"sync"
@@ -9,7 +10,13 @@ import (
 	"github.com/floorguard/floorguard/internal/base/prefetch"
 )
 
-const maxPooledOutputBytes = 64 << 10
+const (
+	maxPooledOutputBytes = 64 << 10
+	// An output beyond that grows in few steps, because each step copies it.
+	outputGrowthFactor, maxOutputGrowthBytes = 8, 512 << 10
+	// maxRecordBytes is the most plaintext in a TLS record.
+	maxRecordBytes = 16 << 10
+)
 
 var outputPool = sync.Pool{New: func() any { return new([]byte) }}
 
@@ -74,6 +81,16 @@ func (c *Conn) getOutputLocked() *[]byte {
 	return c.output
 }
 
+// reserveOutputLocked is getOutputLocked with room for byteCount more bytes.
+func (c *Conn) reserveOutputLocked(byteCount int) *[]byte {
+	output := c.getOutputLocked()
+	if length := len(*output); length+byteCount > cap(*output) && length >= maxPooledOutputBytes/2 {
+		byteCount += min(outputGrowthFactor*length, maxOutputGrowthBytes)
+	}
+	*output = bufferpool.Grow(*output, byteCount)
+	return output
+}
+
 func (c *Conn) appendHeadLocked(status int, headers []byte) *[]byte {
 	output := c.getOutputLocked()
 	head := strconv.AppendInt(append(*output, "HTTP/1.1 "...), int64(status), 10)
@@ -116,7 +133,7 @@ func (c *Conn) flushLocked() {
 	}
 	c.output = nil
 	c.updateMarksLocked()
-	_, err := c.stream.Write(*output)
+	err := c.writeOutput(*output)
 	c.updateTrackersLocked(err)
 	if err != nil ||
 		!c.open && c.closesFully && !c.socket.hasBacklog() && c.socket.getUnacknowledgedBytes() <= drainStepBytes {
@@ -131,4 +148,15 @@ func (c *Conn) flushLocked() {
 	} else {
 		bufferpool.Release(*output)
 	}
+}
+
+// writeOutput makes one system call. crypto/tls would make one for each record, and each may wake the client.
+func (c *Conn) writeOutput(output []byte) error {
+	if c.server.TLS == nil || len(output) <= maxRecordBytes {
+		_, err := c.stream.Write(output)
+		return err
+	}
+	c.socket.collectRecords(len(output))
+	_, err := c.stream.Write(output)
+	return cmp.Or(c.socket.writeRecords(), err)
 }

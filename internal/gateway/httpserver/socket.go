@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/base/bufferpool"
 	"github.com/floorguard/floorguard/internal/net/eventloop"
 )
 
@@ -26,9 +27,11 @@ type socket struct {
 	afterDrain func()
 	arrivals   *arrivalClock // nil for HTTP/1.1
 
-	mutex      sync.Mutex // protects the fields below
-	drained    sync.Cond
-	backlog    []byte
+	mutex   sync.Mutex // protects the fields below
+	drained sync.Cond
+	backlog bufferpool.Queue
+	// records, unless nil, collects the output until writeRecords.
+	records    []byte
 	charged    *Account // pays for backlog
 	closeAfter bool
 	// writtenBytes counts all output, with the backlog. Once hasEnded, the kernel has accepted at most sentBytes of it,
@@ -46,9 +49,34 @@ func (s *socket) readInput(buffer []byte) (int, error) {
 	return count, err
 }
 
+// collectRecords makes the TLS records of byteCount bytes share the system call of writeRecords.
+func (s *socket) collectRecords(byteCount int) {
+	const overheadDivisor = 32 // The first records of a connection have about 1,200 bytes, and up to 29 more.
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.records = bufferpool.Grow(nil, byteCount+byteCount/overheadDivisor)
+}
+
+func (s *socket) writeRecords() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_, err := s.writeLocked(s.records)
+	bufferpool.Release(s.records)
+	s.records = nil
+	return err
+}
+
 func (s *socket) Write(data []byte) (int, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.records != nil {
+		s.records = append(s.records, data...)
+		return len(data), nil
+	}
+	return s.writeLocked(data)
+}
+
+func (s *socket) writeLocked(data []byte) (int, error) {
 	if s.hasEnded { // isLostFrom counts this output as lost, so no client may receive it.
 		s.hasDroppedOutput = true
 		return len(data), nil
@@ -73,25 +101,25 @@ func (s *socket) Write(data []byte) (int, error) {
 		return 0, errOutputLimit
 	}
 	s.writtenBytes += int64(len(rest))
-	s.backlog = append(s.backlog, rest...)
+	s.backlog.Append(rest)
 	return len(data), nil
 }
 
 func (s *socket) drain() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for len(s.backlog) > 0 {
-		step := s.backlog[:min(len(s.backlog), drainStepBytes)]
+	for s.backlog.GetLength() > 0 {
+		step := s.backlog.Peek()
+		step = step[:min(len(step), drainStepBytes)]
 		s.mutex.Unlock()
 		if _, err := s.Socket.Write(step); err != nil {
 			s.recordReset(err)
 			_ = s.Close()
 		}
 		s.mutex.Lock()
-		s.backlog = s.backlog[len(step):]
+		s.backlog.Discard(len(step))
 		s.charged.outputBytes.Add(-int64(len(step)))
 	}
-	s.backlog = nil
 	s.draining.Store(false)
 	s.drained.Broadcast()
 	s.applyCloseLocked()

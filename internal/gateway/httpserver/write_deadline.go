@@ -32,7 +32,7 @@ func (s *socket) checkWriteDeadline(now time.Duration) (isDelivering bool) {
 	s.checkedAt = max(s.checkedAt, now)
 	acceptedBytes := s.GetAcceptedBytes() // It is read first, so that a concurrent write overstates nothing.
 	unacknowledgedBytes := s.getUnacknowledgedBytes()
-	isDelivering = len(s.backlog)+unacknowledgedBytes > 0
+	isDelivering = s.backlog.GetLength()+unacknowledgedBytes > 0
 	receivedBytes := max(acceptedBytes-int64(unacknowledgedBytes), s.receivedBytes)
 	s.writeDeadline = extendWriteDeadline(s.writeDeadline, now, s.receivedBytes, receivedBytes)
 	s.receivedBytes = receivedBytes
@@ -59,7 +59,7 @@ func (s *stream) checkWriteDeadlineLocked(now time.Duration) {
 	} else if s.isQueued { // It waits for its turn, so the progress of the whole connection counts.
 		s.writeDeadline = max(s.writeDeadline, s.conn.writeDeadline)
 	}
-	if len(s.unsent) > 0 && now > s.writeDeadline {
+	if s.unsent.GetLength() > 0 && now > s.writeDeadline {
 		s.resetLocked(http2.ErrCodeCancel)
 	}
 }
