@@ -16,10 +16,10 @@ import (
 
 func TestHopSamplesNeedProfilingAndNameTheirRequest(t *testing.T) {
 	c := startCluster(t, devcluster.Options{Guards: 1, Gateways: 1, Workers: 1})
-	openSamples := func(expectedStatus int) (response *http.Response) {
+	openOps := func(path string, expectedStatus int) (response *http.Response) {
 		waitUntil(t, func() bool {
 			var err error
-			if response, err = http.Get(c.getNode(t, "gateway-1").OpsURL + "/debug/hops"); err != nil {
+			if response, err = http.Get(c.getNode(t, "gateway-1").OpsURL + path); err != nil {
 				return false
 			}
 			opened := response
@@ -29,10 +29,11 @@ func TestHopSamplesNeedProfilingAndNameTheirRequest(t *testing.T) {
 		return response
 	}
 	require.NoError(t, c.RestartNode("gateway-1", "--enable-profiling=false"))
-	openSamples(http.StatusNotFound)
+	openOps("/debug/hops", http.StatusNotFound)
 	require.NoError(t, c.RestartNode("gateway-1", "--enable-profiling"))
-	decoder := json.NewDecoder(openSamples(http.StatusOK).Body)
-	openSamples(http.StatusConflict)
+	openOps("/readyz", http.StatusOK)
+	decoder := json.NewDecoder(openOps("/debug/hops", http.StatusOK).Body)
+	openOps("/debug/hops", http.StatusConflict)
 	var sample gateway.HopSample
 	decodeErrors := make(chan error, 1)
 	go func() { decodeErrors <- decoder.Decode(&sample) }()
