@@ -46,6 +46,12 @@ func startControlLeadership(host *controlHost, tenure uint64) *controlLeadership
 		commands:  make(chan controlCall),
 		urgent:    make(chan struct{}, 1),
 	}
+	// The connections that bring heartbeats and reports also carry the shards' entries, so they must not wait long.
+	l.sequencer.RunUnlocked = func(work func()) {
+		l.mutex.Unlock()
+		defer l.mutex.Lock()
+		work()
+	}
 	l.ctx, l.stop = context.WithCancel(host.node.ctx)
 	go l.run()
 	return l

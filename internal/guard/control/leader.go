@@ -32,6 +32,9 @@ type Leader struct {
 	ClockStep time.Duration
 	// WallTime is the median of the guards' wall clocks before the step. If it is 0, cluster time replaces it.
 	WallTime protocol.Time
+	// RunUnlocked runs the parts of a Step that use only the catalog and the change, and that grow with the contracts.
+	// A caller that replaces it may pass the leader heartbeats and reports meanwhile.
+	RunUnlocked func(work func())
 
 	catalog      *catalog.Catalog
 	leadingSince time.Duration // in Elapsed
@@ -57,7 +60,8 @@ type shardReport struct {
 // NewLeader starts a leadership on the committed catalog.
 func NewLeader(current *catalog.Catalog) *Leader {
 	leader := &Leader{catalog: new(catalog.Catalog), leadingSince: current.Elapsed, workers: newWorkerTracker(),
-		reports: map[protocol.ShardID]shardReport{}, traffic: map[protocol.ShardID][]protocol.Traffic{}, urgent: true}
+		reports: map[protocol.ShardID]shardReport{}, traffic: map[protocol.ShardID][]protocol.Traffic{}, urgent: true,
+		RunUnlocked: func(work func()) { work() }}
 	leader.SetCatalog(current)
 	return leader
 }
@@ -126,11 +130,11 @@ func (l *Leader) Step(
 	var err error
 	if command != nil {
 		change.Actor = actor
-		if err = command(current, &change); err == nil {
+		if l.RunUnlocked(func() { err = command(current, &change) }); err == nil {
 			err = l.checkShardReports(&change)
 		}
 		if err == nil {
-			leaseLimits, err = schedulePlan(current, &change)
+			l.RunUnlocked(func() { leaseLimits, err = schedulePlan(current, &change) })
 		}
 		if err == nil {
 			err = checkCommandSize(current, &change)

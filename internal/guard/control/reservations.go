@@ -18,7 +18,7 @@ func (l *Leader) updateReservations(change *catalog.Change, leaseLimits []catalo
 	})
 	change.PendingDecreases = slices.Concat(decreases, leaseLimits)
 	change.ChecksReservations = !l.catalog.ChecksReservations
-	reservation.Reserve(l.catalog, change)
+	l.RunUnlocked(func() { reservation.Reserve(l.catalog, change) })
 }
 
 // Applied is the result of a committed entry.

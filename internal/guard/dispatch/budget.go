@@ -230,9 +230,13 @@ func (v *inventory) updateContracts(models map[protocol.ModelID]bool) {
 			models = changed
 		}
 		contractsByPool := map[*pool][]catalog.Contract{}
-		for _, contract := range plan.SelectModels(models).Contracts {
+		selected := plan.SelectModels(models).Contracts
+		for _, contract := range selected {
 			if v.catalog.GetTenant(contract.Tenant) != nil && contract.GetFloorRate() != 0 {
 				p := v.getPool(contract.Model)
+				if contractsByPool[p] == nil {
+					contractsByPool[p] = make([]catalog.Contract, 0, len(selected)/len(models))
+				}
 				contractsByPool[p] = append(contractsByPool[p], contract)
 			}
 		}
@@ -257,7 +261,8 @@ func (v *inventory) addContracts(p *pool, contracts []catalog.Contract) {
 	for index := range contracts {
 		contract := &contracts[index]
 		share, deadline := budget.GetShare(contract), max(contract.Deadline, time.Millisecond).Seconds()
-		shareSum, reserve = shareSum+share, reserve+budget.GetReserve(contract)
+		ownReserve := budget.GetReserve(contract)
+		shareSum, reserve = shareSum+share, reserve+ownReserve
 		p.minDeadline, p.maxDeadline = min(cmp.Or(p.minDeadline, deadline), deadline), max(p.maxDeadline, deadline)
 		p.maxShare, p.maxBurstSlots = max(p.maxShare, share), max(p.maxBurstSlots, share+float64(contract.Burst))
 		tenant := v.catalog.GetTenant(contract.Tenant)
@@ -265,7 +270,7 @@ func (v *inventory) addContracts(p *pool, contracts []catalog.Contract) {
 			continue
 		}
 		if v.catalog.HasOwner(tenant, v.shard, catalog.OwnerSealing) {
-			shardShare, shardReserve = shardShare+share, shardReserve+budget.GetReserve(contract)
+			shardShare, shardReserve = shardShare+share, shardReserve+ownReserve
 		}
 		f := v.getFlow(&protocol.Features{Tenant: contract.Tenant, Model: contract.Model})
 		if f.deadline == 0 {
@@ -273,7 +278,7 @@ func (v *inventory) addContracts(p *pool, contracts []catalog.Contract) {
 		}
 		f.terms = terms{
 			share:       max(f.share, share),
-			reserve:     max(f.reserve, budget.GetReserve(contract)),
+			reserve:     max(f.reserve, ownReserve),
 			deadline:    min(f.deadline, deadline),
 			burst:       max(f.burst, int32(min(contract.Burst, math.MaxInt32/4))),
 			limit:       max(f.limit, int32(budget.GetLimit(contract))),

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -38,19 +39,11 @@ func (v *inventory) applyCatalog(now protocol.Time, next *catalog.Catalog) {
 	}
 	shardsChanged = shardsChanged || len(previous.Shards) != len(next.Shards)
 	poolsChanged := v.updateWorkers(now, previous)
-	planIndex := max(next.Plans.FindIndex(now.Window()), 0)
-	contractsChanged := poolsChanged || shardsChanged || planIndex != v.planIndex ||
-		!catalog.IsSameList(previous.Plans, next.Plans)
+	hasNewOwners := shardsChanged || !catalog.IsSameList(previous.Ownerships, next.Ownerships)
+	dueModels := v.selectDueModels(now, previous, hasNewOwners)
+	contractsChanged := poolsChanged || len(dueModels) > 0
 	if contractsChanged {
-		changedModels := listChangedModels(previous.Plans[v.planIndex:], next.Plans[planIndex:])
-		hasSameOwners := !shardsChanged && catalog.IsSameList(previous.Ownerships, next.Ownerships)
-		for _, p := range v.pools {
-			changedModels[p.model] = changedModels[p.model] || p.hasNewCapacity || !hasSameOwners
-			p.hasNewCapacity = false
-		}
-		maps.DeleteFunc(changedModels, func(_ protocol.ModelID, isChanged bool) bool { return !isChanged })
-		v.planIndex = planIndex
-		v.updateContracts(changedModels)
+		v.updateContracts(dueModels)
 		v.updateScopes()
 	}
 	v.updateCells(previous)
@@ -78,6 +71,36 @@ func (v *inventory) applyCatalog(now protocol.Time, next *catalog.Catalog) {
 	for index := range next.Models {
 		v.getPool(next.Models[index].ID).shortfall = next.Models[index].GetShortfallRPS() > 0
 	}
+}
+
+// A pool's terms cost about 0.3 µs for each contract. With largePoolContracts, they follow the changes of scheduled
+// plans at most once in each largePoolInterval, which is well below the time until such a plan begins.
+const (
+	largePoolContracts = 2000
+	largePoolInterval  = 250 * time.Millisecond
+)
+
+// selectDueModels sets planIndex, and returns the models whose pools need updateContracts now.
+func (v *inventory) selectDueModels(
+	now protocol.Time,
+	previous *catalog.Catalog,
+	hasNewOwners bool,
+) map[protocol.ModelID]bool {
+	before := previous.Plans[v.planIndex:]
+	v.planIndex = max(v.catalog.Plans.FindIndex(now.Window()), 0)
+	after := v.catalog.Plans[v.planIndex:]
+	for _, model := range slices.Sorted(maps.Keys(listChangedModels(before, after))) {
+		v.getPool(model).hasNewContracts = true
+	}
+	hasSameStart := len(before) > 0 && len(after) > 0 && before[0].From == after[0].From
+	models := map[protocol.ModelID]bool{}
+	for _, p := range v.pools {
+		mayWait := hasSameStart && len(p.contracts) >= largePoolContracts && now.Sub(p.termsUpdatedAt) < largePoolInterval
+		if hasNewOwners || p.hasNewCapacity || p.hasNewContracts && !mayWait {
+			models[p.model], p.hasNewCapacity, p.hasNewContracts, p.termsUpdatedAt = true, false, false, now
+		}
+	}
+	return models
 }
 
 // listChangedModels returns the models whose contracts may differ between the plans of previous and those of next.

@@ -96,8 +96,9 @@ type poolTotals struct {
 
 // pool schedules one model.
 type pool struct {
-	// hasNewCapacity is set from a change of its workers until updateContracts.
-	hasNewCapacity bool
+	// These are set from a change of its workers or contracts until updateContracts, at termsUpdatedAt.
+	hasNewCapacity, hasNewContracts bool
+	termsUpdatedAt                  protocol.Time
 
 	model   protocol.ModelID
 	workers []*worker // the followed ones that count as capacity, by address

@@ -104,19 +104,22 @@ func (c *Collector) Summarize(state *ledger.Ledger, current *catalog.Catalog, no
 	summary.IsIncomplete = len(c.ListGaps(gateways, summary.CountedWindow-MinuteWindowCount+1, now)) > 0
 	summary.SilentGateways = c.ListSilentGateways(gateways, now)
 	summary.DecisionRates = c.rates.getRates(state, max(state.Time, now.Start()))
-	contracts := make([]Contract, len(state.GetAccounts()))
-	c.countOpenTickets(state, &current.Clocks, contracts)
-	for index, owner := range c.accounts {
-		if owner != nil {
-			contracts[index].Totals = owner.getSettledTotals(state)
-			owner.sumWindows(now, summary.CountedWindow, &contracts[index])
+	overdue := c.countOverdueTickets(state, &current.Clocks)
+	for index := range uint32(len(state.GetAccounts())) {
+		isCounted := int(index) < len(c.accounts) && c.accounts[index] != nil
+		if !isCounted && overdue[index] == nil {
+			continue
 		}
-	}
-	summary.Contracts = contracts[:0]
-	for index, contract := range contracts {
+		var contract Contract
+		if found := overdue[index]; found != nil {
+			contract = *found
+		}
+		if isCounted {
+			contract.Totals = c.accounts[index].getSettledTotals(state)
+			c.accounts[index].sumWindows(now, summary.CountedWindow, &contract)
+		}
 		if contract != (Contract{}) {
-			contract.Tenant = state.GetAccounts()[index].Tenant
-			contract.Model = state.GetAccounts()[index].Model
+			contract.Tenant, contract.Model = state.GetAccounts()[index].Tenant, state.GetAccounts()[index].Model
 			summary.Contracts = append(summary.Contracts, contract)
 		}
 	}
@@ -179,8 +182,9 @@ func (a *account) sumWindows(now, counted protocol.Window, target *Contract) {
 	}
 }
 
-func (c *Collector) countOpenTickets(state *ledger.Ledger, clocks *catalog.Clocks, contracts []Contract) {
-	tickets := state.GetTickets()
+// countOverdueTickets returns the counts of the accounts that have any, by index.
+func (c *Collector) countOverdueTickets(state *ledger.Ledger, clocks *catalog.Clocks) map[uint32]*Contract {
+	contracts, tickets := map[uint32]*Contract{}, state.GetTickets()
 	for ticketIndex := range tickets {
 		ticket := &tickets[ticketIndex]
 		if ticket.ID == 0 || !ticket.Conforming {
@@ -190,7 +194,10 @@ func (c *Collector) countOpenTickets(state *ledger.Ledger, clocks *catalog.Clock
 		if contract == nil || age <= contract.Deadline {
 			continue
 		}
-		target := &contracts[ticket.Account]
+		if contracts[ticket.Account] == nil {
+			contracts[ticket.Account] = new(Contract)
+		}
+		target := contracts[ticket.Account]
 		if ticket.Stream && ticket.Assignment != 0 && !c.lateStreams[ticket.ID] {
 			target.HasUnknownOverdue = target.HasUnknownOverdue || c.restoredAt.Sub(ticket.Arrival) > contract.Deadline
 			continue
@@ -198,6 +205,7 @@ func (c *Collector) countOpenTickets(state *ledger.Ledger, clocks *catalog.Clock
 		target.Overdue++
 		target.OverdueAge = max(target.OverdueAge, age)
 	}
+	return contracts
 }
 
 // ListGaps returns the ranges of windows from first on, possibly overlapping, whose counts are missing or too low.

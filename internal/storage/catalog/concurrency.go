@@ -22,7 +22,7 @@ type SlotBudget struct {
 func NewSlotBudget(model *Model, contracts []Contract) SlotBudget {
 	budget := SlotBudget{model: model}
 	room, restSum := float64(model.LiveSlots), 0.0
-	var all []claims
+	all := make([]claims, 0, len(contracts))
 	for index := range contracts {
 		if contracts[index].Model == model.ID {
 			own := budget.splitConcurrency(&contracts[index])

@@ -35,13 +35,14 @@ func SumByPartition(
 ) map[Partition]catalog.Rates {
 	sums := map[Partition]catalog.Rates{}
 	moving := current.Ownerships.FindMoving()
-	for _, contract := range contracts {
+	for index := range contracts {
+		contract := &contracts[index]
 		shard := current.GetTenant(contract.Tenant).Shard
 		if moving != nil && moving.Tenant == contract.Tenant {
 			shard = catalog.MovingShard
 		}
 		partition := Partition{contract.Model, shard}
-		sums[partition] = sums[partition].Add(getRates(&contract))
+		sums[partition] = sums[partition].Add(getRates(contract))
 	}
 	return sums
 }

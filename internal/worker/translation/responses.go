@@ -93,7 +93,7 @@ func (d *responsesDialect) readPrompt(chat *chatRequest, input gjson.Result) {
 		switch itemType := element.Get("type").Str; {
 		case itemType == "item_reference", itemType == "" && !element.Get("role").Exists() && element.Get("id").Exists():
 			chat.refuse(`refers to a stored item, but this service keeps no state between requests: send the item ` +
-				`itself; the AI SDK does so with providerOptions: {openai: {store: false}}`)
+				`itself; the AI SDK does so with providerOptions: {openai: {store: false}}, or with openai.chat(MODEL)`)
 		case itemType == "message", itemType == "":
 			chat.addContent(chat.readRole(element), element.Get("content"), addPart)
 		case itemType == "function_call":
