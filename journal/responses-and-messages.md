@@ -37,6 +37,24 @@ Any chat server will do, so the only model that lacks the APIs is one without a 
 - The AI SDK assumes `store: true`, and sends an earlier answer as an `item_reference`. Its first turn and its loops of plain tool calls work with defaults.
   Anything else gets a 400 that names `store: false`. Encoding the text in the item's ID was rejected: a stream announces the ID first, and the gateway could not count it.
 
+## The AI SDK's references
+
+`@ai-sdk/openai` 3.0.151 sends `{type: "item_reference", id}` in place of an earlier text if `store` is not false and the text has an item ID
+(`convert-to-openai-responses-input.ts`). `store` comes only from the call's `providerOptions`: the SDK ignores our `"store": false` in the response.
+So the server controls only the ID.
+
+| Option | Why not |
+|---|---|
+| Omit the ID, or make it null | Its schemas require a string, in the response and in both events of a stream |
+| An empty ID | The test is `id != null`, so it sends a reference to `""` |
+| The text in the ID | Possible for a unary response. A stream announces the ID before the text, and `ai` fails with "text part not found" if the item ends with another ID |
+| A second, empty message whose ID holds the text | Every other client would get a false item and each text twice, and gateways would not count that prompt against `max_request_tokens` |
+| Drop the reference | The model would answer without its earlier turns: a wrong answer with status 200 |
+| Store the items | Conversations would become data to retain, isolate and delete, and a gateway would read the store before admission |
+
+A stateless server therefore cannot serve the default. The 400 names both remedies, `providerOptions: {openai: {store: false}}` and `openai.chat(MODEL)`.
+`apis.test.js` runs three turns with each, unary and streamed.
+
 ## Cost
 
 A server's own extensions of these APIs, such as hosted tools, are unavailable. llama.cpp and Ollama do not say which stop sequence matched.

@@ -34,19 +34,47 @@ An untimed `usage` preceded these, and built the summaries that the guard still 
 - The first version showed no gain: the admin API's list of query parameters refused the new routes, and clients silently scanned. A test now checks the guard's files.
 - The builder had a tenth of a core, but needs 0.66 µs a request, or 12% at the peak. Followers now have a fifth, and leaders, which readers avoid, a fiftieth.
 
-## Not done: rollups for `report --sla`
+## Rollups for `report --sla`
 
 A missed floor depends on a whole window, across segments and, in a move, across shards. A missed deadline depends on the contract, which is in the control
-log. Gateways' counts can come an hour late. Three designs were considered, and none was built:
+log. Gateways' counts can come an hour late.
 
-- Rows for each window and contract, with latency histograms: 100M rows a month for 40 contracts, and a second implementation of the report.
-- A checkpoint of the report's state on each guard: it needs the control history in the guard's memory, and doubles the builder's CPU time.
-- Finished hours stored by `audit archive`: exact and simple, but it scans on a guard's machine with all its cores.
+| Option | Why not |
+|---|---|
+| Rows for each window and contract, with latency histograms | 100M rows a month for 40 contracts, and a second implementation of the report |
+| A checkpoint of the report's state on each guard | A chain: a replica that joins after a prune cannot start one |
+| Finished hours, stored by `audit archive` | An hour is final only 65 minutes later, so a report of the current month would scan two hours. A prune inside an hour loses it |
+| Contracts from the shard's own `Plans` records | The last one can be any distance back, and it is not what the scan reads |
+| **The report's own sums, in the existing rollups** | Chosen. Blocks, pruning, `audit verify` and the admin routes needed no new design |
 
-So `report --sla` scans its range.
+The report's counts were first made independent of the records' order (`report_sums.go`): a missed floor and a late response are derived only when a window or a row is
+closed. A rollup has daily rows, and the open state of its last 600 windows, of its first ones, and of those within 600 of a tenant's move. The builder takes contracts from a
+timeline of their changes, not from whole plans. It waits until its control log has passed the segment, and records the windows whose contracts were in a lost range; a reader scans those.
+
+Three rules changed, so that no result depends on where a segment or a chunk ends:
+
+- A gateway's count is too late for its window's admissions after exactly 600 s. That was 600 to 900 s.
+- A count that reaches a tenant's former shard over 600 s after the move is unconfirmed too.
+- A bounded `report` keeps its last 600 windows open for as long as it reads, and `--sla` does not. Where a count of those comes over 600 s late, the first is exact and the second says "unknown".
+
+A range that includes gateways of 0.3.1 or earlier is still scanned. The random test found one bug: rows of a range that began within a day were dropped when the shards were added.
+
+## The control log
+
+It has ten lease renewals a second, 26M entries a month. Each sealed segment now has a digest without them: 208 KB for that month. `audit verify` recomputes digests, and `audit replay` ignores them.
+
+## A month
+
+`BenchmarkMonth -month-days 30`: 26M control entries, 26M requests of 400 tenants and 40 contracts, 17,400 segments, read from the page cache on 3 cores. Three runs each, in seconds.
+
+| Opening the log alone | `usage` | `report --sla` | The scan that it replaces | `--request-id` |
+|---|---|---|---|---|
+| 0.69 to 0.81 | 0.63 to 0.82 | 0.73 to 0.84 | 10.1 to 12.0 | 0.89 to 1.29 |
+
+The request rate changes the scan's time but hardly a rollup's size. It does change the count of segments, and **opening the log is now nearly all of the time**: it reads each segment's header, and the unsealed control entries.
+If all of that were for the headers, 5 s would hold to 110,000 listed segments, which is under 3 days at the peak, and `--request-id` would need 1 s at 15,000 (both extrapolated). A guard that prunes lists only its recent segments and has one rollup for
+the rest, so its bills and SLA reports stay within the target. An unpruned month at the peak, or a request ID in its archive, does not. That needs a listing by blocks in `wal.Reader`, and filters for blocks.
 
 ## Cost
 
 1,989 lines added and 132 deleted, without tests; 0.66 µs a request on each replica and in the archiver; 3% of the sealed bytes, in an earlier run. Gateways need the guards' admin port for ranges.
-Still linear in the log's length: each command reads the control log and lists all segments, and `--request-id` asks once for each segment.
-A month at the peak has over a million segments, so it will take far more than 5 s. That was not measured.

@@ -111,13 +111,28 @@ for (const [name, provider] of Object.entries(providers)) {
     assert.equal(await streamText(loop).text, "sum 42");
   });
 
-  test(`ai with ${name}: a second turn`, async () => {
-    const { prompt, ...options } = params;
-    const user = { role: /** @type {const} */ ("user"), content: prompt };
-    const messages = [user, ...(await generateText(params)).response.messages, user];
-    if (name === "openai") await assert.rejects(generateText({ ...options, messages }), /store: false/);
-    assert.ok((await generateText({ ...options, messages, providerOptions: { openai: { store: false } } })).text);
-  });
+  for (const [mode, generate] of Object.entries({ unary: generateText, streamed: streamText })) {
+    test(`ai with ${name}: three ${mode} turns`, async () => {
+      const { prompt, ...options } = params;
+      const user = { role: /** @type {const} */ ("user"), content: prompt };
+      const messages = [user, ...(await (await generate(params)).response).messages, user];
+      /** @type {(Partial<typeof options> & { providerOptions?: { openai: { store: boolean } } })[]} */
+      let variants = [{}];
+      if (name === "openai") {
+        const remedies = /providerOptions: \{openai: \{store: false\}\}, or with openai\.chat\(MODEL\)/;
+        await assert.rejects(generateText({ ...options, messages }), { statusCode: 400, message: remedies });
+        variants = [{ providerOptions: { openai: { store: false } } }, { model: providers.openai.chat(model) }];
+      }
+      for (const variant of variants) {
+        const second = await generate({ ...options, ...variant, messages });
+        const history = [...messages, ...(await second.response).messages, user];
+        const third = await generate({ ...options, ...variant, messages: history });
+        assert.ok(await third.text);
+        if (getVariable("SERVER") === "scripted") continue; // Its token counts are constant.
+        assert.ok(Number((await third.usage).inputTokens) > Number((await second.usage).inputTokens));
+      }
+    });
+  }
 
   test(`ai with ${name}: a failure in a stream`, scripted, async () => {
     /** @type {unknown[]} */
