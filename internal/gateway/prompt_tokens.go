@@ -3,7 +3,6 @@ package gateway
 import (
 	"encoding/binary"
 	"math/bits"
-	"strconv"
 	"strings"
 	"unicode"
 	"unicode/utf16"
@@ -17,9 +16,8 @@ import (
 const (
 	charactersPerToken = 6
 	// cjkCharacterWeight makes two Chinese, Japanese or Korean characters one token.
-	cjkCharacterWeight = charactersPerToken / 2
-	// firstCJK to lastCJK are kana, ideographs and Hangul, with their punctuation.
-	firstCJK, lastCJK = 0x3000, 0xD7FF
+	cjkCharacterWeight   = charactersPerToken / 2
+	cjkContinuationBytes = 2
 )
 
 // tokenCursor counts the tokens of the values that it passes.
@@ -178,15 +176,16 @@ func countTextTokens(text string) (tokenCount, multibyteCount int) {
 	var weight, unweightedBytes, wordCount int
 	followsSpace := true
 	for nextVectorLength := len(text) - jsonscan.VectorIntervalBytes; len(text) > 0; {
+		if len(text) <= nextVectorLength {
+			run := jsonscan.SkipText(text, followsSpace, true)
+			weight += run.ByteCount - run.EscapeCount - run.ContinuationCount + (cjkCharacterWeight-1)*run.CJKCount
+			unweightedBytes += run.ContinuationCount - cjkContinuationBytes*run.CJKCount
+			wordCount += run.WordCount
+			text, followsSpace = text[run.ByteCount:], run.EndsWithSpace
+			nextVectorLength = len(text) - jsonscan.VectorIntervalBytes
+			continue
+		}
 		if text[0] < utf8.RuneSelf && text[0] != '\\' {
-			if len(text) <= nextVectorLength {
-				run := jsonscan.SkipText(text, followsSpace, true)
-				weight += run.ByteCount - run.EscapeCount
-				wordCount += run.WordCount
-				text, followsSpace = text[run.ByteCount:], run.EndsWithSpace
-				nextVectorLength = len(text) - jsonscan.VectorIntervalBytes
-				continue
-			}
 			byteCount, plainWordCount := countPlainWords(text[:min(len(text), jsonscan.VectorIntervalBytes)], followsSpace)
 			if byteCount > 0 {
 				weight += byteCount
@@ -197,7 +196,7 @@ func countTextTokens(text string) (tokenCount, multibyteCount int) {
 			}
 		}
 		character, length := decodeCharacter(text)
-		if character >= firstCJK && character <= lastCJK {
+		if character >= jsonscan.FirstCJK && character <= jsonscan.LastCJK {
 			weight += cjkCharacterWeight
 		} else {
 			weight++
@@ -276,7 +275,9 @@ func decodeCharacter(text string) (character rune, length int) {
 }
 
 // decodeEscape returns the value of the \uXXXX that starts text.
-func decodeEscape(text string) rune {
-	value, _ := strconv.ParseUint(text[2:6], 16, 16)
-	return rune(value)
+func decodeEscape(text string) (value rune) {
+	for _, digit := range []byte(text[2:6]) {
+		value = value<<4 | rune(digit&0xf+9*(digit>>6)) // Only the letters have bit 6, and A has 1 in its low bits.
+	}
+	return value
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 	"unicode/utf16"
+	"unicode/utf8"
 
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
@@ -142,7 +143,7 @@ func countDecodedText(value any, kind textKind) (count int) {
 	case string:
 		for _, character := range value {
 			count++
-			if character >= firstCJK && character <= lastCJK {
+			if character >= 0x3000 && character <= 0xD7FF {
 				count += 2
 			}
 		}
@@ -231,4 +232,31 @@ func BenchmarkSummarizeLargeBody(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestLongTextIsCountedLikeItsEscapedForm(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	characters := []rune("aaaa é\u2fff\u3000\ud7ff\ue000😀\n")
+	for range 5000 {
+		text, firstIndex := make([]rune, random.IntN(400)), random.IntN(len(characters)-1)
+		for index := range text {
+			text[index] = characters[firstIndex+random.IntN(len(characters)-firstIndex)]
+		}
+		expectedCount, expectedMultibyteCount := countTextTokens(escapeText(string(text)))
+		tokenCount, multibyteCount := countTextTokens(strings.ReplaceAll(string(text), "\n", `\n`))
+		require.Equal(t, []int{expectedCount, expectedMultibyteCount}, []int{tokenCount, multibyteCount}, "%q", text)
+	}
+}
+
+func FuzzBodyMustBeUTF8(f *testing.F) {
+	for _, seed := range []string{"é漢😀", "\xed\xa0\x80", "\xc0\xaf", "\xf4\x90\x80\x80", "\xe6\xbc"} {
+		f.Add(strings.Repeat("漢", 20) + seed)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		body := []byte(`{"model":"m","input":"a","user":"` + text + `"}`)
+		if !strings.Contains(text, `"`) {
+			_, failure := summarizeBody(body, protocol.EndpointEmbeddings)
+			require.Equal(t, json.Valid(body) && utf8.Valid(body), failure == nil)
+		}
+	})
 }

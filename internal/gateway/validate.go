@@ -15,6 +15,7 @@ import (
 	"unicode/utf8"
 	"unsafe"
 
+	vectorutf8 "github.com/segmentio/asm/utf8"
 	"github.com/tidwall/gjson"
 
 	"github.com/floorguard/floorguard/internal/base/jsonscan"
@@ -109,7 +110,7 @@ func summarizeBody(body []byte, endpoint protocol.Endpoint) (summary bodySummary
 	switch err := jsonscan.ScanObject(text, maxJSONDepth, nil); {
 	case errors.Is(err, jsonscan.ErrTooDeep):
 		return summary, newInvalidRequest("", "the body nests JSON deeper than %d levels", maxJSONDepth)
-	case errors.Is(err, jsonscan.ErrSyntax) || !utf8.Valid(body):
+	case errors.Is(err, jsonscan.ErrSyntax) || !vectorutf8.Valid(body):
 		return summary, newInvalidRequest("", "the body is not valid JSON in UTF-8")
 	case err != nil:
 		return summary, newInvalidRequest("", "the body must be a JSON object")

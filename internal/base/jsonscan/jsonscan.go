@@ -215,6 +215,9 @@ func skipString(text string, offset int) int {
 			return offset + 1
 		case character == '\\':
 			offset = skipEscape(text, offset)
+			for getByte(text, offset) == '\\' && getByte(text, offset+1) == 'u' { // Some clients escape all but ASCII.
+				offset = skipEscape(text, offset)
+			}
 		case character < ' ':
 			return invalid
 		default:

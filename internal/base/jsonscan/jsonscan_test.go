@@ -70,6 +70,7 @@ func BenchmarkScanObject(b *testing.B) {
 	for name, text := range map[string]string{
 		"text":      `{"a":"` + strings.Repeat("word ", 200_000) + `"}`,
 		"lines":     `{"a":"` + strings.Repeat(`a line of source code, with \"quotes\"\n`, 25_000) + `"}`,
+		"escaped":   `{"a":"` + strings.Repeat(`\u4eca\u5929\u7684\uff0c`, 42_000) + `"}`,
 		"embedding": `{"a":[` + string(vector) + `0]}`,
 		"small":     sample,
 	} {

@@ -1,3 +1,4 @@
+#include "go_asm.h"
 #include "textflag.h"
 
 // A mask has one bit for each byte of a step, with the first byte lowest. A mask that is shifted left has
@@ -27,25 +28,24 @@ DATA spaceEscapes<>+0(SB)/8, $0xffffff74ff72ffff
 DATA spaceEscapes<>+8(SB)/8, $0xff6effffffffffff
 GLOBL spaceEscapes<>(SB), RODATA|NOPTR, $16
 
-// func skipTextVectors(text string, followsSpace, allowsEscapes bool) (byteCount, escapeCount, wordCount int)
-TEXT ·skipTextVectors(SB), NOSPLIT, $0-48
+// func skipTextVectors(text string, followsSpace, isJSON bool, run *TextRun)
+TEXT ·skipTextVectors(SB), NOSPLIT, $0-32
 	MOVQ    text_base+0(FP), SI
 	MOVQ    text_len+8(FP), CX
-	SUBQ    $33, CX                   // the highest byteCount at which a step and the next byte fit
-	MOVBLZX followsSpace+16(FP), R8   // the carry of white space
-	MOVBLZX allowsEscapes+17(FP), R13
-	NEGL    R13                       // the bytes that may start an escape sequence
-	XORL    AX, AX                    // byteCount
-	XORL    BX, BX                    // wordCount
-	XORL    DI, DI                    // escapeCount
-	XORL    R9, R9                    // the carry of backslashes
-	XORL    R10, R10                  // the carry of the backslashes of white space
+	SUBQ    $33, CX                 // the highest ByteCount at which a step and the next byte fit
+	MOVBLZX followsSpace+16(FP), R8 // the carry of white space
+	XORL    AX, AX                  // ByteCount
+	XORL    BX, BX                  // WordCount
+	XORL    DI, DI                  // EscapeCount
+	XORL    R13, R13                // ContinuationCount
+	XORL    R14, R14                // CJKCount
+	XORL    R9, R9                  // the carry of backslashes
+	XORL    R10, R10                // the carry of the backslashes of white space
 	BROADCAST(0x20, X0, Y0)
 	BROADCAST(0x22, X1, Y1)
 	BROADCAST(0x5c, X2, Y2)
-	VBROADCASTI128 spaceEscapes<>(SB), Y3
 
-	// Up to the first escape sequence, a step needs half of the instructions. Encoded media have none.
+	// Printable ASCII without quotes and backslashes, such as encoded media, needs a third of the instructions.
 plain:
 	CMPQ      AX, CX
 	JGT       done
@@ -57,15 +57,22 @@ plain:
 	VPOR      Y5, Y7, Y5
 	VPMOVMSKB Y5, DX
 	TESTL     DX, DX
-	JNZ       loop
+	JNZ       mixed
 	MATCH(Y4, Y0, DX)
 	COUNT_WORDS
 	ADDQ      $32, AX
 	JMP       plain
 
+mixed:
+	CMPB           isJSON+17(FP), $0
+	JEQ            done
+	VBROADCASTI128 spaceEscapes<>(SB), Y3
+	BROADCAST(0x1f, X7, Y7)
+	BROADCAST(0xc0, X8, Y8)
+	BROADCAST(0xe3, X9, Y9)   // the first byte of FirstCJK
+	BROADCAST(0x0a, X10, Y10) // its distance to that of LastCJK
+
 loop:
-	CMPQ    AX, CX
-	JGT     done
 	VMOVDQU (SI)(AX*1), Y4
 	VMOVDQU 1(SI)(AX*1), Y5 // the next bytes
 	MATCH(Y4, Y2, R11)      // backslashes
@@ -76,7 +83,6 @@ loop:
 	// Stop at any other backslash than those and those of quotes. No backslash is then itself escaped.
 	MATCH(Y5, Y1, DX)
 	ORL  R12, DX
-	ANDL R13, DX
 	NOTL DX
 	ANDL R11, DX
 	JNZ  done
@@ -89,11 +95,11 @@ loop:
 	JNE  done
 	SHRQ $32, R9
 
-	// Stop at a control character or a byte above 0x7f.
-	VPCMPGTB  Y4, Y0, Y6
-	VPMOVMSKB Y6, DX
-	TESTL     DX, DX
-	JNZ       done
+	// Stop at a control character.
+	VPMINUB Y4, Y7, Y6
+	MATCH(Y4, Y6, DX)
+	TESTL   DX, DX
+	JNZ     done
 
 	MATCH(Y4, Y0, DX)
 	LEAQ    (R10)(R12*2), R10
@@ -103,14 +109,29 @@ loop:
 	COUNT_WORDS
 	POPCNTL R11, R11
 	ADDQ    R11, DI
-	ADDQ    $32, AX
-	JMP     loop
+
+	VPCMPGTB  Y4, Y8, Y6 // As signed bytes, only the continuation bytes are below 0xc0.
+	VPMOVMSKB Y6, DX
+	POPCNTL   DX, DX
+	ADDQ      DX, R13
+	VPSUBB    Y9, Y4, Y4
+	VPMINUB   Y10, Y4, Y6
+	MATCH(Y4, Y6, DX)
+	POPCNTL   DX, DX
+	ADDQ      DX, R14
+
+	ADDQ $32, AX
+	CMPQ AX, CX
+	JLE  loop
 
 done:
 	VZEROUPPER
-	MOVQ AX, byteCount+24(FP)
-	MOVQ DI, escapeCount+32(FP)
-	MOVQ BX, wordCount+40(FP)
+	MOVQ run+24(FP), DX
+	MOVQ AX, TextRun_ByteCount(DX)
+	MOVQ BX, TextRun_WordCount(DX)
+	MOVQ DI, TextRun_EscapeCount(DX)
+	MOVQ R13, TextRun_ContinuationCount(DX)
+	MOVQ R14, TextRun_CJKCount(DX)
 	RET
 
 // func skipFractionVectors(text string) (byteCount int)

@@ -5,6 +5,6 @@ package jsonscan
 // hasVectors is false, so the functions below are never called.
 const hasVectors = false
 
-func skipTextVectors(string, bool, bool) (byteCount, escapeCount, wordCount int) { return 0, 0, 0 }
+func skipTextVectors(string, bool, bool, *TextRun) {}
 
 func skipFractionVectors(string) (byteCount int) { return 0 }

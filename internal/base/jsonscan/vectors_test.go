@@ -5,20 +5,27 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"unicode/utf8"
 
 	"github.com/stretchr/testify/require"
 )
 
 // requireExactRun compares each count of SkipText with the decoded prefix.
-func requireExactRun(t *testing.T, text string, followsSpace, allowsEscapes bool) {
-	run := SkipText(text, followsSpace, allowsEscapes)
+func requireExactRun(t *testing.T, text string, followsSpace, isJSON bool) {
+	run := SkipText(text, followsSpace, isJSON)
 	prefix := text[:run.ByteCount]
 	var decoded string
 	require.NoError(t, json.Unmarshal([]byte(`"`+prefix+`"`), &decoded), "%q", text)
-	require.True(t, allowsEscapes || decoded == prefix, "%q", text)
+	require.True(t, isJSON || decoded == prefix && len([]rune(decoded)) == len(prefix), "%q", text)
+	if !utf8.ValidString(text) {
+		return
+	}
 	expected := TextRun{ByteCount: len(prefix), EscapeCount: len(prefix) - len(decoded), EndsWithSpace: followsSpace}
 	for _, character := range decoded {
-		require.Less(t, character, rune(0x80), "%q", text)
+		expected.ContinuationCount += utf8.RuneLen(character) - 1
+		if character >= FirstCJK && character <= LastCJK {
+			expected.CJKCount++
+		}
 		if expected.EndsWithSpace && character > ' ' {
 			expected.WordCount++
 		}
@@ -30,6 +37,7 @@ func requireExactRun(t *testing.T, text string, followsSpace, allowsEscapes bool
 func TestLongStringsAreScannedLikeShortOnes(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	parts := []string{" ", " ", "a", "n", "t", "~", "!", "#", "\x7f", `\n`, `\r`, `\t`, `\"`}
+	parts = append(parts, "é", "\u2fff", "\u3000", "\ud7ff", "\ue000", "😀")
 	rareParts := []string{`\\`, `\`, `\b`, `\/`, `\u0020`, `"`}
 	for round := range 40_000 {
 		var text []byte
@@ -40,7 +48,7 @@ func TestLongStringsAreScannedLikeShortOnes(t *testing.T) {
 			case 2:
 				text = append(text, rareParts[random.IntN(len(rareParts))]...)
 			default:
-				text = append(text, parts[random.IntN(len(parts)-round%2*4)]...) // Every other text has few escapes.
+				text = append(text, parts[random.IntN([]int{9, 13, len(parts)}[round%3])]...)
 			}
 		}
 		object := `{"a":"` + string(text) + `"}`
@@ -50,7 +58,7 @@ func TestLongStringsAreScannedLikeShortOnes(t *testing.T) {
 }
 
 func FuzzSkipText(f *testing.F) {
-	f.Add(strings.Repeat(`a \"line\"\n\t`, 9), true, true)
+	f.Add(strings.Repeat(`a \"line\" é漢\n\t`, 9), true, true)
 	f.Add(strings.Repeat(`word `, 20)+`\\n`, false, false)
 	f.Fuzz(requireExactRun)
 }

@@ -1,13 +1,15 @@
 package backend
 
 import (
-	"encoding/base64"
 	"fmt"
 	"slices"
 	"strings"
+	"unsafe"
 
+	"github.com/segmentio/asm/base64"
 	"github.com/tidwall/gjson"
 
+	"github.com/floorguard/floorguard/internal/base/bufferpool"
 	"github.com/floorguard/floorguard/internal/base/jsonscan"
 )
 
@@ -39,7 +41,7 @@ func readEmbeddingRows(array string) (rows []embeddingRow) {
 		for cursor.Enter(); cursor.NextItem(); {
 			switch key, _ := cursor.ReadKey(); key {
 			case "embedding":
-				row.size = measureEmbedding(gjson.Parse(cursor.ReadValue()))
+				row.size = readEmbeddingSize(&cursor)
 			case "index":
 				row.index = gjson.Parse(cursor.ReadValue())
 			default:
@@ -81,18 +83,27 @@ func checkEmbeddings(data gjson.Result, inputCount int) error {
 	return nil
 }
 
-// measureEmbedding returns the count of numbers or of decoded bytes, or 0 if the embedding is neither.
-func measureEmbedding(embedding gjson.Result) int {
-	if embedding.Type == gjson.String {
-		decoded, err := base64.StdEncoding.DecodeString(embedding.Str)
-		if err != nil {
-			return 0
-		}
-		return len(decoded)
+// readEmbeddingSize moves past the next value, and returns its count of numbers or of decoded bytes, or 0 if it has
+// neither.
+func readEmbeddingSize(cursor *jsonscan.Cursor) int {
+	if cursor.Peek() == '"' {
+		return countBase64Bytes(cursor.ReadText())
 	}
+	embedding := gjson.Parse(cursor.ReadValue())
 	// A server writes NaN as null.
 	if !embedding.IsArray() || embedding.Get("0").Type != gjson.Number || strings.Contains(embedding.Raw, "n") {
 		return 0
 	}
 	return strings.Count(embedding.Raw, ",") + 1
+}
+
+// countBase64Bytes returns the decoded length of text, or 0 if it is invalid.
+func countBase64Bytes(text string) int {
+	buffer := bufferpool.Grow(nil, len(text))
+	defer bufferpool.Release(buffer)
+	byteCount, err := base64.StdEncoding.Decode(buffer[:len(text)], unsafe.Slice(unsafe.StringData(text), len(text)))
+	if err != nil {
+		return 0
+	}
+	return byteCount
 }
