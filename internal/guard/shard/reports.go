@@ -74,7 +74,11 @@ func (h *reportHandler) handleStopReply(reply *protocol.StopReply) {
 	switch state {
 	case protocol.JobFinished:
 		open.recordWorkerReport()
-		h.assigner.finishTicket(open, reply.Outcome)
+		outcome := reply.Outcome
+		if reply.FirstTokenAge > 0 { // A gateway that passed the token on later says so in its Counts.
+			outcome.FirstContentTime = h.step.now.Add(-reply.FirstTokenAge)
+		}
+		h.assigner.finishTicket(open, outcome)
 	case protocol.JobRejected:
 		h.unassignTicket(open, true)
 	case protocol.JobSlotsFreed: // The ticket keeps its assignment. Each later Finish of its job has no effect.

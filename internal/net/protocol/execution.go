@@ -315,6 +315,8 @@ type StopReply struct {
 	Assignment  AssignmentID
 	State       JobState
 	Outcome     Outcome
+	// FirstTokenAge is the time since a finished stream's first token, or 0. A Stop may come long after the job's end.
+	FirstTokenAge time.Duration
 }
 
 // Code implements codec.Codable.
@@ -326,4 +328,5 @@ func (r *StopReply) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Assignment)
 	codec.Uint(c, &r.State)
 	r.Outcome.Code(c)
+	codec.Duration(c, &r.FirstTokenAge)
 }

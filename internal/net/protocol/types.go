@@ -209,7 +209,8 @@ type Outcome struct {
 	CachedTokens uint32
 	// Durations on the worker: in its queue, from start to first token (streams only), from start to end.
 	WorkerQueue, FirstToken, Execution time.Duration
-	// FirstContentTime is when the reporting gateway passed a stream's first token to its client, or 0.
+	// FirstContentTime is when the reporting gateway passed a stream's first token to its client, or 0. In a
+	// worker's report, the leader sets it from StopReply.FirstTokenAge.
 	FirstContentTime Time
 	// SkippedTime is the sum of the online steps of cluster time while the ticket was open. Only the leader sets it.
 	SkippedTime time.Duration

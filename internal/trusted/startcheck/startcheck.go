@@ -27,6 +27,8 @@ type Entry[Job any] struct {
 	Job     *Job
 	State   protocol.JobState
 	Outcome protocol.Outcome
+	// FirstTokenAt is the worker's time of a finished stream's first token, or 0.
+	FirstTokenAt protocol.Time
 }
 
 // IsExpired reports whether the assignment's ticket is closed. Such an assignment must not start.

@@ -31,7 +31,7 @@ func (h *Host) HandleDispatch(now protocol.Time, session *Session, dispatch *pro
 	case mayStart && isRunnable(dispatch) && !h.store.hasRoomForJob(dispatch):
 		refused := h.newJob(now, worker, dispatch)
 		h.attachJob(target, refused, dispatch)
-		h.refuseJob(refused)
+		h.refuseJob(now, refused)
 	case mayStart && isRunnable(dispatch) && h.acceptsJob(now, worker, dispatch):
 		job := h.newJob(now, worker, dispatch)
 		entry.Job = job
@@ -161,7 +161,12 @@ func (h *Host) HandleStop(now protocol.Time, session *Session, stop *protocol.St
 		State:       protocol.JobWrongWorker,
 	}
 	if worker := h.byIncarnation[stop.Incarnation]; worker != nil {
-		reply.State, reply.Outcome = h.stopAssignment(now, session, worker.getStartCheck(stop.Shard), stop)
+		check := worker.getStartCheck(stop.Shard)
+		reply.State, reply.Outcome = h.stopAssignment(now, session, check, stop)
+		if reply.State == protocol.JobFinished {
+			entry, _ := check.Claim(stop.Assignment)
+			reply.FirstTokenAge = getFirstTokenAge(now, entry)
+		}
 	}
 	h.sendStopReply(session, reply)
 }

@@ -164,7 +164,7 @@ func (h *Host) finishJob(now protocol.Time, job *Job, body []byte) {
 	h.store.cache.Put(now, job.getKey(), &resultcache.Result{Assignment: job.Assignment.ID, Outcome: *outcome,
 		Tenant: job.Tenant, Window: job.window,
 		Output: body[:min(len(body), protocol.OutputBlockBytes)], Expiry: now.Add(h.limits.ResultRetention)})
-	h.publishState(job, protocol.JobFinished, body, nil)
+	h.publishState(now, job, protocol.JobFinished, body, nil)
 }
 
 // retainOutput keeps a completion's stream or, if it has none, its body.
@@ -182,14 +182,14 @@ func (h *Host) retainOutput(job *Job, body []byte) *output {
 }
 
 // refuseJob fails a new job whose tenant has no room for another result. Unlike a rejection, this ends the ticket.
-func (h *Host) refuseJob(job *Job) {
+func (h *Host) refuseJob(now protocol.Time, job *Job) {
 	job.outcome = protocol.Outcome{Cause: protocol.CodeResultStorageFull, NeverStarted: true}
 	h.Counters.Outcomes[job.outcome.Cause]++
 	body := newErrorBody(job.outcome.Cause, "rate_limit_error", fmt.Sprintf(
 		"this tenant's %d bytes of unfetched results fill its share of the worker's --max-unfetched-bytes of %d; "+
 			"fetch them with GET /v1/requests/{request_id}, or retry when they expire",
 		h.store.tenantBytes[job.Tenant], h.limits.MaxUnfetchedBytes))
-	h.publishState(job, protocol.JobFinished, body, nil)
+	h.publishState(now, job, protocol.JobFinished, body, nil)
 	h.recycleJob(job)
 }
 
@@ -203,19 +203,22 @@ func (h *Host) rejectJob(now protocol.Time, job *Job) {
 	h.dequeueJob(job)
 	job.outcome = protocol.Outcome{NeverStarted: true, WorkerQueue: now.Sub(job.arrival)}
 	h.Counters.Rejected++
-	h.publishState(job, protocol.JobRejected, nil, nil)
+	h.publishState(now, job, protocol.JobRejected, nil, nil)
 	h.recycleJob(job)
 }
 
 // publishState records a job's final state in the start check and sends it to every waiting session.
 // A failure may have an errorBody, and a completion has an output.
-func (h *Host) publishState(job *Job, state protocol.JobState, errorBody []byte, finished *output) {
+func (h *Host) publishState(now protocol.Time, job *Job, state protocol.JobState, errorBody []byte, finished *output) {
 	h.timers.Cancel(&job.timer)
 	h.openJobs--
 	entry, _ := job.Worker.getStartCheck(job.Shard).Claim(job.Assignment.ID)
 	entry.Job = nil
 	entry.State = state
 	entry.Outcome = job.outcome
+	if job.outcome.FirstToken > 0 {
+		entry.FirstTokenAt = job.start.Add(job.outcome.FirstToken)
+	}
 	hasPushedResponse := false
 	for _, target := range job.attachments {
 		delete(h.attached, target)
@@ -223,6 +226,7 @@ func (h *Host) publishState(job *Job, state protocol.JobState, errorBody []byte,
 		hasPushedResponse = h.sendOutcome(target, result, finished) || hasPushedResponse
 	}
 	reply := job.newStopReply(state, job.outcome)
+	reply.FirstTokenAge = getFirstTokenAge(now, entry)
 	for _, session := range job.stopWaiters {
 		h.sendStopReply(session, reply)
 	}

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"time"
+
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/trusted/startcheck"
 )
@@ -9,6 +11,14 @@ import (
 type startCheck struct {
 	shard protocol.ShardID
 	startcheck.Check[Job]
+}
+
+// getFirstTokenAge returns protocol.StopReply.FirstTokenAge.
+func getFirstTokenAge(now protocol.Time, entry *startcheck.Entry[Job]) time.Duration {
+	if entry.FirstTokenAt == 0 {
+		return 0
+	}
+	return now.Sub(entry.FirstTokenAt)
 }
 
 // raiseWatermark forgets the assignments below watermark. Their tickets are

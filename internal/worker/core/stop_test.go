@@ -122,3 +122,23 @@ func TestPauseOfTheWorkerIsNoSilenceOfItsGateway(t *testing.T) {
 	}
 	require.Empty(t, f.cancelled)
 }
+
+func TestStopReplyHasTheAgeOfAStreamsFirstToken(t *testing.T) {
+	f := newFixture(core.NewDefaultLimits(), 2, 0)
+	f.sendDispatch(1, func(d *protocol.Dispatch) { d.Stream = true })
+	f.sendDispatch(2)
+	f.advanceTime(20 * time.Millisecond)
+	f.host.Emit(f.now, f.jobs[1], []byte("data: a\n\n"), core.Tokens{Prompt: 3, Completion: 1})
+	f.sendStop(1, protocol.StopNone)
+	f.advanceTime(time.Second)
+	f.completeJob(1)
+	f.completeJob(2)
+	f.advanceTime(3 * time.Second)
+	f.sendStop(1, protocol.StopNone)
+	f.sendStop(2, protocol.StopNone)
+	var ages []time.Duration
+	for _, reply := range f.StopReplies {
+		ages = append(ages, reply.FirstTokenAge)
+	}
+	require.Equal(t, []time.Duration{0, time.Second, 4 * time.Second, 0}, ages)
+}

@@ -46,7 +46,7 @@ func (h *Host) reportCompletion(now protocol.Time, job *Job, finished *output) {
 	h.Counters.Outcomes[protocol.CodeNone]++
 	finished.uncommittedSince = now
 	h.store.startRetention(now, finished, h.limits.ResultRetention)
-	h.publishState(job, protocol.JobFinished, nil, finished)
+	h.publishState(now, job, protocol.JobFinished, nil, finished)
 	h.recycleJob(job)
 }
 
