@@ -41,6 +41,24 @@ func TestDrainedWorkerStopsOnceResultsAreFetched(t *testing.T) {
 	c.requireServedDuringShutdown("async")
 }
 
+func TestDeliveredResultOfARemovedWorkerIsExpired(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 5)
+	request := newChat("delivered", 16)
+	require.Equal(t, http.StatusOK, c.send(request, nil).status)
+	client, err := admin.NewClientFromFile(c.GetFile())
+	require.NoError(t, err)
+	defer client.Close()
+	require.NoError(t, client.SetWorkerDrained(t.Context(), worker, true, true))
+	require.NoError(t, c.StopNode(worker, waitTimeout))
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		retry := c.send(request, nil)
+		require.Equal(t, http.StatusGone, retry.status, retry)
+		require.Equal(t, "result_expired", retry.get("error.code").Str)
+	}, waitTimeout, 50*time.Millisecond)
+	c.waitForUsage(1, 0)
+}
+
 func TestFullStopKeepsTheResultsOfADrainedWorker(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 5)

@@ -168,8 +168,15 @@ func (f *resultFetcher) tickFetch(request *Request) {
 
 // finishFetch ends a fetch for which the worker has given no output. isUnavailable says that it may still have it.
 func (f *resultFetcher) finishFetch(request *Request, isUnavailable bool) {
-	request.Delivery.setUnavailable(isUnavailable)
+	request.Delivery.setUnavailable(isUnavailable && !f.hasExpiredWithWorker(request))
 	if !f.beginStoreFetch(request, true) {
 		f.tickets.finishRequest(request, EndAnswered)
 	}
+}
+
+// hasExpiredWithWorker reports whether the result was delivered or has outlived its retention, and only a removed
+// worker could still have it. An unsettled one stays unavailable, which ends in its delivery or its credit.
+func (f *resultFetcher) hasExpiredWithWorker(request *Request) bool {
+	worker := f.catalog.FindWorkerOrSuccessor(request.Status.Worker)
+	return !request.Status.IsUnsettled && worker != nil && worker.IsRemoved(f.catalog.Elapsed)
 }

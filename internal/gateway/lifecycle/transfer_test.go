@@ -277,6 +277,30 @@ func TestOutputIsExpiredOnlyWithProof(t *testing.T) {
 	}
 }
 
+func TestOnlyASettledResultExpiresWithItsRemovedWorker(t *testing.T) {
+	for name, test := range map[string]struct {
+		isDrained, isUnsettled, isUnavailable bool
+		absence                               time.Duration
+	}{
+		"drained":              {isDrained: true},
+		"retired":              {absence: time.Hour},
+		"restarting":           {isUnavailable: true},
+		"drained, undelivered": {isDrained: true, isUnsettled: true, isUnavailable: true},
+		"retired, undelivered": {absence: time.Hour, isUnsettled: true, isUnavailable: true},
+	} {
+		h, worker, closed := newHarness(t, 1, RouteAuto), newWorker(1, "worker-a"), completedOnWorker1
+		worker.Liveness, worker.Health, worker.Drained = catalog.Lost, protocol.WorkerStopping, test.isDrained
+		h.publish(catalog.Change{Workers: []catalog.Worker{worker}, Elapsed: test.absence})
+		request := h.submit(newRequest(assuredTenant))
+		closed.IsUnsettled = test.isUnsettled
+		h.update(request, closed)
+		h.Workers.HandleWorkerDisconnect(h.time, h.dialed[0])
+		h.update(request, closed) // An unsettled ticket's failure is reported first.
+		require.Len(t, h.finished, 1, name)
+		require.Equal(t, test.isUnavailable, request.Delivery.IsOutputUnavailable, name)
+	}
+}
+
 func TestFetchFollowsARestartedWorker(t *testing.T) {
 	h, successor := newHarness(t, 1, RouteAuto), newWorker(3, "worker-c")
 	successor.Succeed(h.state.GetWorker(1), h.state.Elapsed, 0)

@@ -69,6 +69,12 @@ func (w *Worker) IsRetired(elapsed time.Duration) bool {
 	return w.Liveness == Lost && elapsed-w.MissedSince > retirementDelay && elapsed > w.GetResultExpiry(w.MissedSince)
 }
 
+// IsRemoved reports whether no process of the worker is expected any more at the lease clock elapsed: it has shut down
+// after a drain, or is retired.
+func (w *Worker) IsRemoved(elapsed time.Duration) bool {
+	return w.Liveness == Lost && w.Drained && w.Health == protocol.WorkerStopping || w.IsRetired(elapsed)
+}
+
 // HasExpiredRequestIDs reports whether request_id_retention has ended for all tickets of a lost worker.
 func (c *Catalog) HasExpiredRequestIDs(worker *Worker) bool {
 	return c.Elapsed-worker.MissedSince-lastCompletionDelay > c.Settings.RequestIDRetention
