@@ -130,6 +130,36 @@ func TestRefusalForAnotherCellIsCountedInASession(t *testing.T) {
 	assert.Greater(t, h.shards[0].counter.idleFrom, window)
 }
 
+func TestDormantSessionWakesToEchoABarrier(t *testing.T) {
+	const barrier = 7
+	for _, hasExpired := range []bool{false, true} {
+		h := newCellHarness(t)
+		h.update(h.submit(newRequest(assuredTenant)), protocol.Update{State: protocol.StateRefused})
+		h.runFor(sessionIdleTimeout + idleTickInterval)
+		require.True(t, h.shards[0].session.isDormant())
+		reply := *h.headers[0]
+		if hasExpired {
+			reply.SessionHeader = protocol.NewIdleCountsHeader(0, testIncarnation)
+		}
+		reset := reply
+		reset.Reset = true
+		h.HandleReply(h.time, &reset)
+		require.True(t, h.shards[0].session.isDormant(), "a guard that is not the leader answers idle Counts so")
+
+		h.batches, h.barrier, reply.Barrier = nil, barrier, barrier
+		h.HandleReply(h.time, &reply)
+		h.runFor(10 * time.Millisecond)
+		require.True(t, slices.ContainsFunc(h.batches, func(batch sentBatch) bool {
+			return batch.Shard == 0 && batch.Synchronized && batch.Barrier == barrier
+		}), "hasExpired is %v", hasExpired)
+
+		h.runFor(sessionIdleTimeout + 2*idleTickInterval)
+		h.sendReply(0) // A late acknowledgement repeats the barrier.
+		h.runFor(time.Millisecond)
+		require.True(t, h.shards[0].session.isDormant())
+	}
+}
+
 func TestStoppingGatewaySendsFinalCountsToEveryCell(t *testing.T) {
 	h := newCellHarness(t)
 	h.Stop(h.time)

@@ -50,6 +50,7 @@ type harness struct {
 	// Batches and echo requests for a shard in silentShards are lost on every route.
 	silentShards  map[protocol.ShardID]bool
 	flushInterval time.Duration // asked in new sessions
+	barrier       uint64        // of new sessions
 	registrations []protocol.GatewayRegistration
 	subscribed    map[*Guard]bool
 	catalogFrozen bool
@@ -380,7 +381,8 @@ func (h *harness) SendToGuard(guard *Guard, frame protocol.Frame, message codec.
 					FlushInterval: h.flushInterval,
 					RetryInterval: h.flushInterval,
 				},
-				Credit: testCredit,
+				Credit:  testCredit,
+				Barrier: h.barrier,
 			}
 		}
 		h.headers[batch.Shard].Received = batch.Sequence + 1

@@ -103,7 +103,10 @@ func (m *Machine) HandleReply(now time.Duration, reply *protocol.ShardReply) {
 		return
 	}
 	s := m.shards[reply.Shard]
-	if reply.Generation == protocol.EchoGeneration {
+	if reply.IsIdleCounts() || s.session.isDormant() && reply.Generation != protocol.EchoGeneration {
+		s.session.handleIdleReply(reply)
+		return
+	} else if reply.Generation == protocol.EchoGeneration {
 		m.Guards.handleEchoReply(s, reply)
 		return
 	}

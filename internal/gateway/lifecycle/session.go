@@ -30,6 +30,10 @@ type session struct {
 	state sessionState
 	// isWaking holds in the first generation after sessionDormant.
 	isWaking bool
+	// isEchoRequested keeps a woken session open until a reply names the barrier to echo. lastBarrier is the
+	// ShardReply.Barrier of the generation's latest reply.
+	isEchoRequested bool
+	lastBarrier     uint64
 	// neededAt is the last time at which the shard had work.
 	neededAt, reopenAt time.Duration
 
@@ -98,7 +102,7 @@ func (s *session) open(route *Guard) {
 		return
 	}
 	s.state, s.sentCount, s.replyCount, s.synchronized = sessionOpen, 0, 0, false
-	s.generation++
+	s.generation, s.lastBarrier = s.generation+1, 0
 	s.statistics.Sessions++
 	s.shard.restatement.start(&s.shard.requests)
 	s.pending.counts = append(s.pending.counts, s.shard.counter.listUnacknowledged()...)
@@ -127,6 +131,7 @@ func (s *session) acceptReply(reply *protocol.ShardReply) bool {
 
 // finishReply follows the updates of an accepted reply, as the echo of its barrier must.
 func (s *session) finishReply(reply *protocol.ShardReply) {
+	s.isEchoRequested, s.lastBarrier = false, reply.Barrier
 	s.shard.settlements.recordBarrier(reply.Barrier)
 	if s.shard.settlements.isEchoDue() {
 		s.needsBatch = true

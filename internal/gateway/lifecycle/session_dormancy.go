@@ -17,7 +17,17 @@ const (
 func (s *session) isDormant() bool { return s.state == sessionDormant }
 
 // isNeeded reports whether the session must stay open.
-func (s *session) isNeeded() bool { return s.shard == s.cell || s.shard.hasWork() }
+func (s *session) isNeeded() bool { return s.shard == s.cell || s.isEchoRequested || s.shard.hasWork() }
+
+// handleIdleReply takes a reply that belongs to no open session. If a credit waits for this gateway's echo of a
+// barrier, it wakes the session, whose first reply repeats that barrier.
+func (s *session) handleIdleReply(reply *protocol.ShardReply) {
+	isNewBarrier := reply.IsIdleCounts() || reply.Generation == s.generation && reply.Barrier > s.lastBarrier
+	if isNewBarrier && !reply.Reset {
+		s.isEchoRequested = true
+		s.wake()
+	}
+}
 
 // wake opens the session if it is dormant. It must precede the addition of a request to the shard.
 func (s *session) wake() {

@@ -116,9 +116,9 @@ func (q *settlementQueue) sendAck(final *DeferredAck) {
 
 func (q *settlementQueue) hasUncommitted() bool { return len(q.acks) > 0 }
 
-// hasWork reports whether a settlement is uncommitted, or a response is being written.
+// hasWork reports whether a settlement is uncommitted, an echo is due, or a response is being written.
 func (q *settlementQueue) hasWork() bool {
-	return q.hasUncommitted() || len(q.writing) > len(q.freeWriteIndexes)
+	return q.hasUncommitted() || q.isEchoDue() || len(q.writing) > len(q.freeWriteIndexes)
 }
 
 func (q *settlementQueue) isBatchDue() bool { return q.isDue }

@@ -54,7 +54,7 @@ func (l *Leader) resetVolatileState() {
 	l.volatileState = volatileState{
 		scheduler: l.supervisor.isolated,
 		sessions: sessionTable{log: &l.log, byGateway: map[protocol.Incarnation]*session{},
-			expiredReceivedAt: map[protocol.Incarnation]time.Duration{}},
+			lastContacts: map[protocol.Incarnation]lastContact{}},
 		tickets: ticketTable{ledger: l.ledger},
 	}
 	l.evictor = evictor{

@@ -33,6 +33,7 @@ type fixture struct {
 	lastGeneration     uint64
 	resetCount         int
 	lastReply          protocol.ShardReply
+	wokenGateways      []protocol.Incarnation
 	stops              []shard.Stop
 	plantLookupFault   func(*shard.Batch)
 	afterEntry         func() // unless nil, it is called after each commit
@@ -140,6 +141,10 @@ func (f *fixture) step(stopReply *protocol.StopReply, requests ...*shard.Request
 	for _, encoded := range output.Replies {
 		var reply protocol.ShardReply
 		require.NoError(f.t, codec.Decode(encoded.Payload, &reply))
+		if reply.IsIdleCounts() {
+			f.wokenGateways = append(f.wokenGateways, reply.Gateway)
+			continue
+		}
 		f.lastReply = reply
 		updates = append(updates, reply.Updates...)
 		if reply.Reset {

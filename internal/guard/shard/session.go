@@ -26,6 +26,14 @@ type session struct {
 	failures         map[protocol.ModelID]*deliveryFailures
 }
 
+// lastContact is the last batch of an expired session.
+type lastContact struct {
+	receivedAt time.Duration
+	via        protocol.MemberID
+	// header is that of the idle Counts which the gateway sends without a session.
+	header protocol.SessionHeader
+}
+
 // sessionTable has the gateways' sessions, and builds their replies.
 type sessionTable struct {
 	log       *logWriter
@@ -34,13 +42,13 @@ type sessionTable struct {
 	dirty     []*session // need a reply in this step
 	// unheldKeys are those of this step, for every session.
 	unheldKeys []protocol.RequestKey
-	// expiredReceivedAt has the lastReceivedAt of recently expired sessions.
-	expiredReceivedAt map[protocol.Incarnation]time.Duration
-	barrier           uint64 // see protocol.ShardReply.Barrier
-	issuer            creditIssuer
-	hostPressures     hostPressures
-	nextWeightUpdate  time.Duration
-	relayedCount      int // of ordered
+	// lastContacts has the gateways whose sessions have recently expired.
+	lastContacts     map[protocol.Incarnation]lastContact
+	barrier          uint64 // see protocol.ShardReply.Barrier
+	issuer           creditIssuer
+	hostPressures    hostPressures
+	nextWeightUpdate time.Duration
+	relayedCount     int // of ordered
 }
 
 // acceptRequest returns the request's session if it is the next batch of it.
@@ -146,8 +154,9 @@ func (t *sessionTable) expireSessions(elapsed time.Duration) {
 // recordExpiry keeps the time of an expired session's last batch for protocol.DeliveryTimeout. A gateway without
 // such a time has been silent for longer, or for this whole leadership.
 func (t *sessionTable) recordExpiry(expired *session, elapsed time.Duration) {
-	maps.DeleteFunc(t.expiredReceivedAt, func(_ protocol.Incarnation, receivedAt time.Duration) bool {
-		return elapsed-receivedAt > protocol.DeliveryTimeout
+	maps.DeleteFunc(t.lastContacts, func(_ protocol.Incarnation, contact lastContact) bool {
+		return elapsed-contact.receivedAt > protocol.DeliveryTimeout
 	})
-	t.expiredReceivedAt[expired.reply.Gateway] = expired.lastReceivedAt
+	t.lastContacts[expired.reply.Gateway] = lastContact{expired.lastReceivedAt, expired.via,
+		protocol.NewIdleCountsHeader(expired.reply.Shard, expired.reply.Gateway)}
 }

@@ -50,6 +50,8 @@ type settler struct {
 	barriers map[protocol.DecisionID]barrier
 	// echoes has each gateway's last echo while there are barriers. It outlives the gateway's session.
 	echoes map[protocol.Incarnation]uint64
+	// announcedBarrier is sessionTable.barrier at the last wakeGateways.
+	announcedBarrier uint64
 	// outageEndedAt is the elapsed time at which no client could last fetch a result. sweptAt is the previous step's now.
 	outageEndedAt time.Duration
 	sweptAt       protocol.Time
@@ -164,12 +166,13 @@ func (s *settler) sweepTickets(step time.Duration) {
 	if len(expired) > 0 {
 		s.logDelivery(record.DeliveryExpired, expired...)
 	}
+	s.wakeGateways()
 }
 
 // reviewTicket returns the cause of a credit that is due, or else whether the ticket settles without a delivery.
 func (s *settler) reviewTicket(unsettled *ledger.Unsettled) (cause protocol.Code, isExpired bool) {
 	if gateway := unsettled.Gateway; gateway != 0 && s.sessions.byGateway[gateway] == nil {
-		if s.step.elapsed-s.sessions.expiredReceivedAt[gateway] > protocol.DeliveryTimeout {
+		if s.step.elapsed-s.sessions.lastContacts[gateway].receivedAt > protocol.DeliveryTimeout {
 			return protocol.CodeGatewayLost, false
 		}
 		return protocol.CodeNone, false

@@ -70,12 +70,39 @@ func (s *settler) hasPassedBarrier(pending barrier) bool {
 	sessions, elapsed := s.sessions, s.step.elapsed
 	isBehind := func(current *session) bool { return current.echoedBarrier < pending.sequence || !current.synchronized }
 	mayReturn := func(gateway protocol.GatewayRegistration) bool {
-		return gateway.IsOpen() && sessions.byGateway[gateway.Incarnation] == nil &&
-			s.echoes[gateway.Incarnation] < pending.sequence &&
-			elapsed-max(sessions.expiredReceivedAt[gateway.Incarnation], predecessorOverlap) <= protocol.BarrierTimeout
+		return gateway.IsOpen() && s.isAwaitedWithoutSession(gateway.Incarnation, pending.sequence)
 	}
 	return elapsed-pending.startedAt > protocol.DeliveryTimeout ||
 		!slices.ContainsFunc(sessions.ordered, isBehind) && !slices.ContainsFunc(s.step.catalog.Gateways, mayReturn)
+}
+
+// isAwaitedWithoutSession reports whether a gateway that has no session has not echoed sequence, and may still have its
+// protocol.SessionLease.
+func (s *settler) isAwaitedWithoutSession(gateway protocol.Incarnation, sequence uint64) bool {
+	return s.sessions.byGateway[gateway] == nil && s.echoes[gateway] < sequence &&
+		s.step.elapsed-max(s.sessions.lastContacts[gateway].receivedAt, predecessorOverlap) <= protocol.BarrierTimeout
+}
+
+// wakeGateway asks a gateway of another cell for the echo that a credit waits for. Its idle session has expired, or was
+// with an earlier leader, so the credit would otherwise wait for protocol.BarrierTimeout.
+func (s *settler) wakeGateway(header protocol.SessionHeader, via protocol.MemberID) {
+	if len(s.barriers) > 0 && s.isAwaitedWithoutSession(header.Gateway, s.sessions.barrier) {
+		s.log.addReply(via, &protocol.ShardReply{SessionHeader: header, Barrier: s.sessions.barrier})
+	}
+}
+
+// wakeGateways announces a new barrier on the routes of the expired sessions. Other gateways, and those that miss it,
+// get it as the answer to their next idle Counts.
+func (s *settler) wakeGateways() {
+	if s.announcedBarrier == s.sessions.barrier {
+		return
+	}
+	s.announcedBarrier = s.sessions.barrier
+	for _, gateway := range s.step.catalog.Gateways {
+		if contact, found := s.sessions.lastContacts[gateway.Incarnation]; found {
+			s.wakeGateway(contact.header, contact.via)
+		}
+	}
 }
 
 // IsAwaitingGateways reports whether a credit may be waiting for the gateways of an earlier leader. Every new leader

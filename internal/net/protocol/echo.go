@@ -4,8 +4,8 @@ package protocol
 // returns the header at once, without a step or a commit. Any other answer is a Reset.
 const EchoGeneration = 0
 
-// NewIdleCountsHeader returns the header of a ShardRequest that has only an empty Counts, belongs to no session, and
-// gets no reply. An echo request's Sequence is never 0.
+// NewIdleCountsHeader returns the header of a ShardRequest that has only an empty Counts, and belongs to no session.
+// A ShardReply with it asks the gateway to open a session and echo the Barrier. An echo request's Sequence is never 0.
 func NewIdleCountsHeader(shard ShardID, gateway Incarnation) SessionHeader {
 	return SessionHeader{Shard: shard, Gateway: gateway, Generation: EchoGeneration}
 }
