@@ -8,8 +8,7 @@ type holdState struct {
 	statedGeneration uint64
 	// isSuperseded says that the leader no longer finds the held ticket under its request ID.
 	isSuperseded bool
-	// duplicates is set while the request holds a ticket that another one created.
-	duplicates *duplicateHolds
+	duplicate    duplicateEntry
 }
 
 // restateRequest enqueues what the leader must know of the request in its present phase.
@@ -31,7 +30,8 @@ func restateRequest(request *Request) {
 }
 
 func needsWatch(request *Request) bool {
-	return request.phase == phaseHolding && request.hold.statedGeneration != request.owner.session.getGeneration()
+	return request.phase == phaseHolding && !isSuspended(request) &&
+		request.hold.statedGeneration != request.owner.session.getGeneration()
 }
 
 // ensureWatched restates a hold, unless this generation has stated it. It must precede any other item about the ticket.

@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"slices"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -27,6 +28,12 @@ func (s *session) queueWatch(watch protocol.Watch) { enqueue(s, &s.pending.watch
 func (s *session) queueReport(report protocol.Report) { enqueue(s, &s.pending.reports, report) }
 
 func (s *session) queueRelease(release protocol.Release) { enqueue(s, &s.pending.releases, release) }
+
+// withdrawRelease removes the unsent Releases of an attempt.
+func (s *session) withdrawRelease(handle uint64) {
+	s.pending.releases = slices.DeleteFunc(s.pending.releases,
+		func(release protocol.Release) bool { return release.Handle == handle })
+}
 
 func (s *session) queueCounts(counts protocol.Counts) { enqueue(s, &s.pending.counts, counts) }
 

@@ -158,7 +158,7 @@ func (t *ticketTracker) handleDecision(request *Request, update *protocol.Update
 			request.adoptTicketModel(update)
 			t.duplicates.add(request)
 		}
-		if isExcessDuplicate(request) {
+		if isRedundantDuplicate(request) {
 			t.releaseAndFail(request)
 			return
 		}
@@ -168,6 +168,9 @@ func (t *ticketTracker) handleDecision(request *Request, update *protocol.Update
 }
 
 func (t *ticketTracker) handleTicketState(request *Request, update *protocol.Update) {
+	if isSuspended(request) && update.State != protocol.StateClosed { // The update preceded its Release.
+		return
+	}
 	status := &request.Status
 	status.State = update.State
 	status.Worker = update.Worker

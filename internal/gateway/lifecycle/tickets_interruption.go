@@ -12,8 +12,9 @@ func (t *ticketTracker) detachClient(request *Request, isEvicted bool) {
 	case request.Kind == KindLookup || request.phase >= phaseFetching:
 		t.finishRequest(request, EndUnavailable)
 	case request.phase == phaseHolding:
+		detachDuplicate(request)
 		t.announceAbsence(request)
-		if isExcessDuplicate(request) {
+		if isRedundantDuplicate(request) {
 			t.releaseAndFail(request)
 		}
 	}
