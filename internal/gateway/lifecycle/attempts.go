@@ -30,11 +30,11 @@ type attemptQueue struct {
 
 // queueEntry says how an undecided request waits.
 type queueEntry struct {
-	quota  *quota // nil unless the request counts in one
+	share  *quotaShare // nil unless the request counts in a quota
 	lookup lookupState
 }
 
-func (e *queueEntry) isInQuota() bool { return e.quota != nil }
+func (e *queueEntry) isInQuota() bool { return e.share != nil }
 
 // isKeyLookup reports whether the request is sent as a Query, to learn whether its request ID is free.
 func (r *Request) isKeyLookup() bool { return r.admission.queue.lookup == lookupPending }
@@ -60,7 +60,7 @@ func (q *attemptQueue) queueRequest(request *Request) {
 	case entry.lookup == lookupFound: // It has waited already, and a duplicate costs no more.
 		q.lookups = slices.Insert(q.lookups, 0, request)
 		s.scheduleFlush()
-	case entry.quota != nil:
+	case entry.isInQuota():
 		enqueue(s, &q.bestEffort, request)
 	default:
 		enqueue(s, &q.inFloor, request)

@@ -76,7 +76,7 @@ func (q *attemptQueue) shedStaleLookups() {
 	q.lookups = slices.DeleteFunc(waiting, func(request *Request) bool {
 		isStale := isBacklogAtFault && request.timeout.getTimeLeft(q.now) <= wait
 		entry := &request.admission.queue
-		if entry.lookup == lookupFound || !isStale && (entry.quota != nil || q.startKeyLookup(request)) {
+		if entry.lookup == lookupFound || !isStale && (entry.isInQuota() || q.startKeyLookup(request)) {
 			return false
 		}
 		entry.lookup = lookupNone // Its key stays unchecked.

@@ -25,37 +25,60 @@ const (
 // quota counts unanswered requests that cannot be in-floor. A tenant may have no more
 // of them than remain free under the limit, so a flood leaves room for the others.
 type quota struct {
-	count         int
-	countByTenant map[protocol.TenantID]int
+	count    int
+	byTenant map[protocol.TenantID]*quotaShare
 }
 
-func newQuota() quota { return quota{countByTenant: map[protocol.TenantID]int{}} }
+// quotaShare is one tenant's part of a quota. Its requests point to it, so their release needs no lookup.
+type quotaShare struct {
+	quota *quota
+	count int
+}
+
+func newQuota() quota { return quota{byTenant: map[protocol.TenantID]*quotaShare{}} }
+
+func (q *quota) getShare(tenant protocol.TenantID) *quotaShare {
+	share := q.byTenant[tenant]
+	if share == nil {
+		share = &quotaShare{quota: q}
+		q.byTenant[tenant] = share
+	}
+	return share
+}
 
 // addRequest counts the request, and reports false instead if it does not fit under limit.
 func (q *quota) addRequest(request *Request, limit int) bool {
-	tenant := request.Attempt.Tenant
-	if q.count >= limit || q.countByTenant[tenant] >= limit-q.count {
+	share := q.getShare(request.Attempt.Tenant)
+	if share.count >= limit-q.count {
 		return false
 	}
-	q.countByTenant[tenant]++
+	share.count++
 	q.count++
-	request.admission.queue.quota = q
+	request.admission.queue.share = share
 	return true
 }
 
 // addQuery is addRequest for a lookup.
 func (q *quota) addQuery(request *Request) bool {
-	if q.countByTenant[request.Attempt.Tenant] < minQueriesPerTenant {
+	if q.getShare(request.Attempt.Tenant).count < minQueriesPerTenant {
 		return q.addRequest(request, math.MaxInt)
 	}
 	return q.addRequest(request, maxQuota)
 }
 
+// getQuota returns the quota in which the request counts, or nil.
+func (e *queueEntry) getQuota() *quota {
+	if e.share == nil {
+		return nil
+	}
+	return e.share.quota
+}
+
 func (r *Request) releaseQuota() {
-	if entry := &r.admission.queue; entry.quota != nil {
-		entry.quota.countByTenant[r.Attempt.Tenant]--
-		entry.quota.count--
-		entry.quota = nil
+	if entry := &r.admission.queue; entry.share != nil {
+		entry.share.count--
+		entry.share.quota.count--
+		entry.share = nil
 	}
 }
 
@@ -72,12 +95,12 @@ func (q *attemptQueue) admitBestEffort(request *Request) bool {
 
 // isBestEffort reports whether the request has passed admitBestEffort.
 func (q *attemptQueue) isBestEffort(request *Request) bool {
-	return request.admission.queue.quota == &q.attemptQuota
+	return request.admission.queue.getQuota() == &q.attemptQuota
 }
 
 // transferQuota counts a request of q in the same quota of target, whatever its limit.
 func (q *attemptQueue) transferQuota(request *Request, target *attemptQueue) {
-	switch request.admission.queue.quota {
+	switch request.admission.queue.getQuota() {
 	case &q.attemptQuota:
 		request.releaseQuota()
 		target.attemptQuota.addRequest(request, math.MaxInt)

@@ -90,7 +90,7 @@ func (c *call) getHandle() uint64 { return c.handle }
 
 func (c *call) getIncarnation() protocol.Incarnation { return c.incarnation }
 
-func (c *call) getReport() (report protocol.Report, found bool) { return c.report, c.hasReport }
+func (c *call) getReport() (report *protocol.Report, found bool) { return &c.report, c.hasReport }
 
 // isRunning reports whether the call is written on its present link, and has not ended.
 func (c *call) isRunning() bool { return c.handle != 0 && !c.hasReport }

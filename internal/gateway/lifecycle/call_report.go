@@ -6,10 +6,10 @@ import "github.com/floorguard/floorguard/internal/net/protocol"
 // up, which may prove that the assignment never started. Any other is repeated until the ticket moves on.
 func (d *dispatcher) handleFailure(request *Request) {
 	if request.call.written {
-		d.report(request, protocol.ReportUnreachable, protocol.Outcome{})
+		d.report(request, protocol.ReportUnreachable, &protocol.Outcome{})
 		d.retry(request, d.getRedialDelay(request))
 	} else {
-		d.report(request, protocol.ReportUndelivered, protocol.Outcome{})
+		d.report(request, protocol.ReportUndelivered, &protocol.Outcome{})
 	}
 }
 
@@ -18,17 +18,17 @@ func (d *dispatcher) reportResult(request *Request, result *protocol.Result) {
 	switch {
 	case result.State == protocol.JobFinished:
 		request.Timing.recordResult(d.now, &request.owner.session)
-		d.report(request, protocol.ReportFinished, result.Outcome)
+		d.report(request, protocol.ReportFinished, &result.Outcome)
 	case result.State == protocol.JobRejected:
-		d.report(request, protocol.ReportRejected, protocol.Outcome{})
+		d.report(request, protocol.ReportRejected, &protocol.Outcome{})
 	case result.State == protocol.JobWrongWorker && !request.call.rewritten:
-		d.report(request, protocol.ReportUndelivered, protocol.Outcome{})
+		d.report(request, protocol.ReportUndelivered, &protocol.Outcome{})
 	case result.State == protocol.JobWrongWorker:
-		d.report(request, protocol.ReportUnreachable, protocol.Outcome{})
+		d.report(request, protocol.ReportUnreachable, &protocol.Outcome{})
 	}
 }
 
-func (d *dispatcher) report(request *Request, kind protocol.ReportKind, outcome protocol.Outcome) {
+func (d *dispatcher) report(request *Request, kind protocol.ReportKind, outcome *protocol.Outcome) {
 	call := &request.call
 	if request.phase != phaseHolding || (call.hasReport && call.report.Kind == kind) {
 		return
@@ -36,17 +36,12 @@ func (d *dispatcher) report(request *Request, kind protocol.ReportKind, outcome 
 	if kind == protocol.ReportUndelivered || kind == protocol.ReportUnreachable {
 		d.hasFailed[getModelKey(request)] = true
 	}
-	outcome.FirstContentTime = request.Delivery.getFirstContentTime()
-	call.hasReport = true
-	call.report = protocol.Report{
-		Handle:     request.Attempt.Handle,
-		Ticket:     request.Status.Decision,
-		Assignment: call.assignment,
-		Kind:       kind,
-		Outcome:    outcome,
-	}
+	report := &call.report
+	report.Handle, report.Ticket, report.Assignment = request.Attempt.Handle, request.Status.Decision, call.assignment
+	report.Kind, report.Outcome, call.hasReport = kind, *outcome, true
+	report.Outcome.FirstContentTime = request.Delivery.getFirstContentTime()
 	ensureWatched(request)
-	request.owner.session.queueReport(call.report)
+	request.owner.session.queueReport(report)
 }
 
 // After repeated failure reports a leader defers a gateway's tickets, until it learns that a worker of their model has
@@ -75,7 +70,7 @@ func (d *dispatcher) completeProbe(link *Link) {
 	if request := d.find(link.calls.probedCall); request != nil && request.phase == phaseHolding {
 		delete(d.hasFailed, getModelKey(request))
 		// No later generation restates this report, since each begins without failures.
-		request.owner.session.queueReport(protocol.Report{
+		request.owner.session.queueReport(&protocol.Report{
 			Handle:     request.Attempt.Handle,
 			Ticket:     request.Status.Decision,
 			Assignment: request.call.assignment,

@@ -226,11 +226,11 @@ func TestStallOfTheGatewayDoesNotExpireAnAttempt(t *testing.T) {
 func TestAdmissionAboveTheFloorMovesTheContractToTheQuota(t *testing.T) {
 	h := newHarness(t, 1, RouteAuto)
 	first := h.submit(newRequest(assuredTenant))
-	require.Nil(t, first.admission.queue.quota)
+	require.Nil(t, first.admission.queue.getQuota())
 	h.update(first, protocol.Update{State: protocol.StateQueued, FloorFull: true, Window: first.Attempt.Arrival.Window()})
-	require.NotNil(t, h.submit(newRequest(assuredTenant)).admission.queue.quota)
+	require.NotNil(t, h.submit(newRequest(assuredTenant)).admission.queue.getQuota())
 	h.runFor(time.Second)
-	require.Nil(t, h.submit(newRequest(assuredTenant)).admission.queue.quota, "the next window")
+	require.Nil(t, h.submit(newRequest(assuredTenant)).admission.queue.getQuota(), "the next window")
 }
 
 // Without any credit, each round trip still carries minLookupLimit lookups.

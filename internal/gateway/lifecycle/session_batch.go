@@ -25,7 +25,7 @@ func enqueue[T any](s *session, list *[]T, item T) {
 
 func (s *session) queueWatch(watch protocol.Watch) { enqueue(s, &s.pending.watches, watch) }
 
-func (s *session) queueReport(report protocol.Report) { enqueue(s, &s.pending.reports, report) }
+func (s *session) queueReport(report *protocol.Report) { enqueue(s, &s.pending.reports, *report) }
 
 func (s *session) queueRelease(release protocol.Release) { enqueue(s, &s.pending.releases, release) }
 

@@ -92,17 +92,19 @@ func (r *Request) mayBeCredited(now time.Duration) bool {
 // addFinishedRequest follows Output.Finish.
 func (q *settlementQueue) addFinishedRequest(request *Request) {
 	if !request.settlement.isAckDeferred {
-		q.add(newFinalAck(request))
+		var final DeferredAck
+		final.describe(request)
+		q.add(&final)
 	}
 }
 
 // add sends the Ack to its worker, after the commit of its settlement if it has one.
-func (q *settlementQueue) add(final DeferredAck) {
+func (q *settlementQueue) add(final *DeferredAck) {
 	if final.settlement == settlementNone {
-		q.sendAck(&final)
+		q.sendAck(final)
 		return
 	}
-	q.acks = append(q.acks, final)
+	q.acks = append(q.acks, *final)
 	if q.isDue = q.isDue || final.isKeyless || final.outputBytes >= protocol.OutputBlockBytes; q.isDue {
 		q.scheduleTick(q.now + busyTickInterval)
 	}

@@ -13,22 +13,23 @@ type DeferredAck struct {
 	writeIndex  int // in settlementQueue.writing
 }
 
-func newFinalAck(r *Request) DeferredAck {
-	ack := protocol.Ack{Shard: r.Shard, Ticket: r.Status.Decision, Tenant: r.Attempt.Tenant, Window: r.Status.Window,
-		IsFetched: r.releasesOutput(), HasRead: r.Delivery.hasSentRead()}
+// describe sets a zero d to the last Ack of a finished request.
+func (d *DeferredAck) describe(r *Request) {
+	ack := &d.ack
+	ack.Shard, ack.Ticket, ack.Tenant, ack.Window = r.Shard, r.Status.Decision, r.Attempt.Tenant, r.Status.Window
+	ack.IsFetched, ack.HasRead = r.releasesOutput(), r.Delivery.hasSentRead()
 	ack.IsCommitted = !ack.IsFetched && r.Status.State == protocol.StateClosed && r.call.hasReportedCompletion()
 	if ack.HasRead {
 		ack.Recipient = r.getRecipient()
 	}
-	return DeferredAck{ack: ack, link: r.settlement.lastLink,
-		outputBytes: r.Delivery.OutputBytes + uint64(len(r.Delivery.Response)),
-		queue:       &r.owner.settlements, settlement: r.getSettlement(), isKeyless: r.isKeyless()}
+	d.link, d.outputBytes = r.settlement.lastLink, r.Delivery.OutputBytes+uint64(len(r.Delivery.Response))
+	d.queue, d.settlement, d.isKeyless = &r.owner.settlements, r.getSettlement(), r.isKeyless()
 }
 
 // DeferAck is for an Output.Finish that only buffers the response. If isDeferred, the worker keeps
 // the output until the caller passes the Ack to WorkerClient.QueueDeferredAck.
 func (r *Request) DeferAck() (deferred DeferredAck, isDeferred bool) {
-	deferred = newFinalAck(r)
+	deferred.describe(r)
 	r.settlement.isAckDeferred = deferred.ack.IsFetched
 	if r.settlement.isAckDeferred && deferred.settlement != settlementNone {
 		deferred.queue.beginWrite(&deferred)
@@ -43,7 +44,7 @@ func (w *WorkerClient) QueueDeferredAck(deferred DeferredAck, isWritten bool) {
 	if deferred.settlement != settlementNone {
 		deferred.queue.endWrite(&deferred)
 	}
-	deferred.queue.add(deferred)
+	deferred.queue.add(&deferred)
 }
 
 // releasesOutput reports whether the worker retains an output for the finished request that no client needs any more.

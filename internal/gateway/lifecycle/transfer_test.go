@@ -341,7 +341,9 @@ func TestEveryAckHasTheTenantAndWindowOfItsTicket(t *testing.T) {
 	h.update(h.submit(request),
 		protocol.Update{State: protocol.StateAssigned, Worker: 1, Assignment: protocol.Assignment{ID: 1}, Window: 100})
 	h.sendResult(h.connectWorker(), protocol.Result{State: protocol.JobFinished, Body: []byte("response")})
-	for index, ack := range []protocol.Ack{newContentAck(request, true), newFinalAck(request).ack} {
+	var final DeferredAck
+	final.describe(request)
+	for index, ack := range []protocol.Ack{newContentAck(request, true), final.ack} {
 		require.EqualValues(t, assuredTenant, ack.Tenant, index)
 		require.Equal(t, protocol.Window(100), ack.Window, index)
 	}

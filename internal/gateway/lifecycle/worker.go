@@ -223,5 +223,5 @@ func (w *WorkerClient) failCall(request *Request) {
 
 // suspectCall implements linkUser.
 func (w *WorkerClient) suspectCall(request *Request) {
-	w.calls.report(request, protocol.ReportUnreachable, protocol.Outcome{})
+	w.calls.report(request, protocol.ReportUnreachable, &protocol.Outcome{})
 }
