@@ -19,6 +19,7 @@ One file for each design decision: the problem, the options with their figures, 
 - [Gaps in the decision IDs of an overloaded shard](decision-id-gaps.md)
 - [The store of old request IDs](request-id-store.md)
 - [The shard leader's components](shard-components.md)
+- [The parts of the gateway's state machine](gateway-parts.md)
 
 ## Replication, storage and upgrades
 

@@ -84,7 +84,11 @@ func TestEveryConcurrentDuplicateWaitsForItsResponse(t *testing.T) {
 func TestHoldsOfWaitingDuplicatesAreLimited(t *testing.T) {
 	h := newHarness(t, 1, RouteDirect)
 	last := h.submitDuplicates(maxDuplicateHolds + 1)[maxDuplicateHolds]
-	require.Equal(t, []protocol.Release{{Handle: last.Attempt.Handle, Ticket: last.Status.Decision}}, h.takeItems().Releases)
+	require.Equal(
+		t,
+		[]protocol.Release{{Handle: last.Attempt.Handle, Ticket: last.Status.Decision}},
+		h.takeItems().Releases,
+	)
 
 	h.shards[0].session.open(h.shards[0].route.guard)
 	h.runFor(5 * time.Millisecond)

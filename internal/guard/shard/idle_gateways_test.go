@@ -10,7 +10,10 @@ import (
 )
 
 func (f *fixture) sendIdleCounts(gateway protocol.Incarnation) {
-	f.step(nil, &shard.Request{ShardRequest: protocol.ShardRequest{SessionHeader: protocol.NewIdleCountsHeader(0, gateway)}})
+	f.step(
+		nil,
+		&shard.Request{ShardRequest: protocol.ShardRequest{SessionHeader: protocol.NewIdleCountsHeader(0, gateway)}},
+	)
 }
 
 func TestBarrierWakesTheGatewayOfAnExpiredSession(t *testing.T) {
