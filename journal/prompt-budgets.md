@@ -37,6 +37,37 @@ Chats with a deadline of 3 s and a tenfold flood, 4 or 8 seeds. Without a flood 
 On eight seeds that were not used for tuning, 109 of 10,341 were late before and 2 of 10,338 after, and the throughput fell from 258,000 to 167,000. Rejections rose from 0.2 to 7 for each assured request, since the leader keeps offering best-effort jobs to a worker that holds them.
 P7 is a promise and the throughput a target, so the last row was kept. It is pessimistic: the worker cannot see how far a unary request has come.
 
+#### What limits the throughput beside unary requests
+
+The target is 90% of unprotected serving; these chats get 53%. P7 covers a request that needs two thirds of its deadline on an idle server, so no step may be over 1.5 times as long as an idle one.
+Without any budget, the slowdown of requests that need 1.5 to 2 s follows the load:
+
+| Tokens/s | 99,000 | 138,000 | 183,000 | 220,000 | 258,000 | 312,000 |
+|---|---|---|---|---|---|---|
+| Median and p99 slowdown | 1.16, 1.30 | 1.25, 1.43 | 1.36, 1.63 | 1.48, 1.84 | 1.64, 1.95 | 1.92, 2.44 |
+
+So a server with such a request can do about half of its peak, and here each server has several at all times. Two attempts, with four seeds each, are in `experiments/unary-packing.patch`:
+
+| Attempt | Late, of 5,280 | Tokens/s, against 310,000 |
+|---|---|---|
+| None | 2 | 165,000 |
+| No budget for a request whose `max_tokens` ends it in half, two thirds or five sixths of its deadline | 2, 0, 3 | 169,000; 177,000; 178,000 |
+| Two thirds, and unary requests prefer 12, 10 or 8 of the 16 workers | 2, 1, 3 | 172,000; 175,000; 181,000 |
+
+Neither is kept: the simulated `max_tokens` are exact, which real ones are not, and packed requests probably exceed each other's budgets and move on to the other workers.
+
+#### Long contexts
+
+The budgets bound the prompts and the starts beside a unary request, but not the contexts of the streams that already run. In `scenarios/tokens/mooncake.yaml`, whose 2% of probes are unary, 624 tokens took 12.9 s, and the request was covered.
+That scenario failed P7 by one or two requests in 2 of 3 runs, and in 1 of 2 on `663c033e`; the first late request of each was unary. It is a known issue.
+
+| Long conversations with one unary request a second, four seeds | Late, of 331 | Tokens/s |
+|---|---|---|
+| No flood; 0.3 and 10 times the capacity | 1; 15; 29 | 151,000; 237,000; 281,000 |
+| Tenfold, and 1, 2 or 3 workers get no large best-effort prompt (`experiments/unary-workers.patch`) | 20, 24, 11 | 272,000; 269,000; 261,000 |
+
+Preempting the best-effort streams beside each unary request was not built. The worker cannot tell a covered request from a longer one, so each would end about 25 streams, and assured streams alone make some late.
+
 ### Placement by unread prompts
 
 | Option, long conversations, three seeds | Slow streams, of 3,800 | First-token p99, s |

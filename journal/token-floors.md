@@ -70,9 +70,9 @@ The cluster and its generator shared 3 cores, with other runs.
 | `scenarios/tokens/azure.yaml` | 3 of 3 pass P1 to P10. P7 covers all of about 2,660 assured requests |
 | `scenarios/tokens/mooncake.yaml` | 3 of 3 pass P1 to P10. P7 covers 98% of about 770; the others are prompts that take over two thirds of the deadline |
 | The same before the prompt budgets | P7 and P10 fail: 96% of the covered requests are on time, and at least 7% of the streams are slow |
-| Both with a few unary requests | P7 fails, because a full batch slows their steps. The README has that issue, and these scenarios only stream |
+| Both with a few unary requests | P7 fails, because a full batch slows their steps. These scenarios stream, except for their probes, which [can still be late](prompt-budgets.md#long-contexts) |
 | `scenarios/tokens/faults.yaml` | 2 of 2 pass, with five moves, lost nodes and a shortfall |
-| The Mooncake scenario that had 48% coverage, with its floors in tokens | All 4,320 requests are assured and conform. With its deadline of 3 s, P7 covers 70%: the rest need over 2 s on an idle worker. With 12 s it covers 93%. Each was run twice |
+| The Mooncake scenario that had 48% coverage, with its floors in tokens | All 4,320 requests are assured and conform. With its deadline of 3 s, P7 covers 70%: the rest need over 2 s on an idle worker. With 12 s it covers 93%. Each was run twice. At `50f9b303`: 69% and 93%, with every covered request on time. Coverage is a property of the request and the idle server, so no scheduler changes it |
 | The simulation, 4,000 seeds with 19,800 moves | No decision differs from the reference, which knew the exact balance for 234,000 of them |
 
 ## Cost
@@ -86,4 +86,4 @@ The cluster and its generator shared 3 cores, with other runs.
 
 `apply` only warned, and only if the sum of `max_concurrency` exceeded all slots. With 24 stated and 11 protected, a tenant within its limits had 4 of 92 streams preempted and 5 time out.
 Making the excess wait would have turned the preemptions into timeouts beside idle slots, so `apply` refuses it instead. A default was itself scaled a second time beside request floors, which that check would have refused: margins are now scaled before they are capped.
-After a loss of workers, or with several sequences a request, the excess is still `borrowed`.
+After a loss of workers, or with several sequences a request, the excess is a [burst](protected-bursts.md).

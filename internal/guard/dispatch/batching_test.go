@@ -11,6 +11,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 const minTokenRate = 30
@@ -111,16 +112,30 @@ func TestUnaryRequestsOnBatchingServersMeetTheirDeadlines(t *testing.T) {
 	load.deadline = 3 * time.Second
 	s := newBatchingScenario(load, 10)
 	s.tenants[0].isStream = false
-	var covered, late int
-	c := s.run()
+	covered, late := countLateUnaryRequests(s.run(), load.deadline)
+	require.Greater(t, covered, 1000)
+	assert.LessOrEqual(t, 1000*late, covered, "late unary requests")
+}
+
+// Each step also reads the contexts of the streams that were running before the unary request.
+func TestUnaryRequestsBesideLongContextsMeetTheirDeadlines(t *testing.T) {
+	knownbug.ExpectFailure(t, "late unary requests", func(t *testing.T) {
+		load := batchingLoads["long conversations"]
+		s := newBatchingScenario(load, 10)
+		s.addTenants(1, tenantSpec{floorRPS: 2, rate: 1, size: load.size})
+		covered, late := countLateUnaryRequests(s.run(), load.deadline)
+		assert.LessOrEqual(t, 1000*late, covered, "late unary requests")
+	})
+}
+
+func countLateUnaryRequests(c *cluster, deadline time.Duration) (covered, late int) {
 	for _, r := range c.requests {
-		if r.Conforming && r.closed && r.healthyService <= load.deadline*2/3 {
+		if r.Conforming && !r.Features.Stream && r.closed && r.healthyService <= deadline*2/3 {
 			covered++
-			if r.closedAt.Sub(r.Arrival) > load.deadline {
+			if r.closedAt.Sub(r.Arrival) > deadline {
 				late++
 			}
 		}
 	}
-	require.Greater(t, covered, 1000)
-	assert.LessOrEqual(t, 1000*late, covered, "late unary requests")
+	return covered, late
 }
