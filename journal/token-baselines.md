@@ -68,3 +68,17 @@ Prefill-aware placement has a lower first-token p50 and p99 than Floorguard on b
 - In the baselines' favour: their router has exact load, no latency and no log, and it knows which contracted tenant floods, and treats all of its requests as best-effort. Floorguard keeps that tenant's floor too. Its measured added first-token p99 on Azure's trace was 87 ms in the first run, including waits for a slot.
 - In Floorguard's favour: the baselines have no prefix-aware placement (4.3 to 4.5% of its prompt tokens were cached on Mooncake's trace). They drop nothing, whereas Floorguard refuses and times out best-effort requests, and so completes a different mix with more output for each prompt token. Do not read its 21 to 32% more output there as efficiency.
 - The queue is a model of llm-d's rule, not llm-d, and its throttle counts requests, not KV memory. No real accelerator was used.
+
+## Again at `50f9b303`
+
+The baselines are unchanged. The first run of each trace shared four cores with two other clusters, and the others with six. All six passed the checker.
+
+| Trace | First token p50 ms | p99 ms | Token rate p1 | Output rate | Prompt rate | Useful slot time |
+|---|---|---|---|---|---|---|
+| Azure | 37, 69, 68 | 150, 206, 230 | 74, 70, 70 | 24,136, 23,413, 23,561 | 123,000 to 127,000 | 98, 98, 97% |
+| Mooncake | 301, 367, 313 | 8,264, 8,710, 8,264 | 20, 19, 22 | 9,737, 9,932, 9,334 | 337,000 to 344,000 | 72, 78, 67% |
+
+Azure's p99 follows the cores' load. Run side by side, `663c033e` and this commit logged 124 and 131 ms. In another such pair, both clusters and both generators stalled for 20 s, and both runs failed.
+
+**Useful work on Mooncake's trace stays below the target of 95%, with none wasted.** It counts slot time, and there the accelerator is full before its 32 slots are: the prompt rate is 98 to 100% of unprotected serving's.
+Filling the other slots, as that baseline does, adds no throughput, and lowers the token rate's p1 from 20 to 5, against a contract of 15.
