@@ -156,6 +156,14 @@ func (a *admission) release(request *Request) {
 	}
 }
 
+// expireRequest ends a request that has timed out without a decision.
+func (a *admission) expireRequest(request *Request) {
+	if request.Contract != nil && !request.admission.queue.isInQuota() {
+		request.owner.congestion.recordTimeout(a.uptime)
+	}
+	a.tickets.finishRequest(request, a.getExpiryReason(request))
+}
+
 // getExpiryReason returns the answer to a request without a decision. One that only waited for the credit of a leader
 // that answers is shed, because guard_unavailable would report an outage. With a key it may be a retry, and is not.
 func (a *admission) getExpiryReason(request *Request) EndReason {

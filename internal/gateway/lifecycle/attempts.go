@@ -121,7 +121,11 @@ func (q *attemptQueue) addToBatch(batch *protocol.ShardRequest, room *int) (used
 	if batch.Sequence%bestEffortTurnInterval == 0 {
 		heldRoom -= len(q.bestEffort)
 	}
-	used.attemptCount += q.shard.holdingGates.releaseInTurn(heldRoom, restateRequest)
+	isCongested := q.shard.congestion.isLimited()
+	if isCongested {
+		heldRoom = min(q.shard.congestion.getRoom()-len(q.inFloor), *room)
+	}
+	used.attemptCount += q.shard.holdingGates.releaseInTurn(heldRoom, isCongested, restateRequest)
 	if !isRouteSilent {
 		q.addListToBatch(batch, &q.inFloor, *room, room)
 	}

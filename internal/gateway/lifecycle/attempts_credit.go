@@ -68,7 +68,15 @@ func (q *attemptQueue) hasCreditedItems() bool {
 		return true
 	}
 	return !q.shard.session.isStalled() && (len(q.lookups) > 0 && q.credit.getLookupRoom(0) > 0 ||
-		len(q.bestEffort)+len(q.shard.holdingGates) > 0 && q.credit.getAttemptRoom() > 0)
+		len(q.bestEffort) > 0 && q.credit.getAttemptRoom() > 0 || len(q.shard.holdingGates) > 0 && q.hasRoomForHeld())
+}
+
+// hasRoomForHeld reports whether the next batch may take a request that a gate holds.
+func (q *attemptQueue) hasRoomForHeld() bool {
+	if q.shard.congestion.isLimited() {
+		return q.shard.congestion.getRoom() > 0
+	}
+	return q.credit.getAttemptRoom() > 0
 }
 
 func (q *attemptQueue) isWaitingForCredit() bool {

@@ -20,10 +20,12 @@ type sentBatchRecord struct {
 	settlementCount    int
 	used               creditUse
 	hasRequests        bool
+	load               batchLoad
 }
 
-func (b *sentBatches) add(e *environment, batch *protocol.ShardRequest, used creditUse) {
+func (b *sentBatches) add(e *environment, batch *protocol.ShardRequest, used creditUse, load batchLoad) {
 	b.unacknowledged = append(b.unacknowledged, sentBatchRecord{
+		load:            load,
 		sentAt:          e.now,
 		sentUptime:      e.uptime,
 		settlementCount: len(batch.Delivered) + len(batch.Undelivered),
@@ -33,8 +35,8 @@ func (b *sentBatches) add(e *environment, batch *protocol.ShardRequest, used cre
 }
 
 // acknowledge removes all but the latest remainingCount batches, returns their credit, and commits their settlements.
-func (b *sentBatches) acknowledge(s *shardState, remainingCount int, uptime time.Duration) {
-	count := len(b.unacknowledged) - remainingCount
+func (b *sentBatches) acknowledge(e *environment, s *shardState, remainingCount int) {
+	uptime, count := e.uptime, len(b.unacknowledged)-remainingCount
 	if count <= 0 {
 		return
 	}
@@ -45,6 +47,7 @@ func (b *sentBatches) acknowledge(s *shardState, remainingCount int, uptime time
 		if batch.hasRequests {
 			b.delay = max(b.delay, uptime-batch.sentUptime)
 		}
+		s.congestion.acknowledge(e, batch.load, batch.sentUptime, len(s.holdingGates) > 0)
 		s.attempts.returnCredit(batch.used)
 		settlementCount += batch.settlementCount
 	}

@@ -82,14 +82,20 @@ type floorProgress struct {
 }
 
 // gateClock has the times that a gate reads.
-type gateClock struct{ now, roundTrip, decisionTimeout time.Duration }
+type gateClock struct {
+	now, roundTrip, decisionTimeout time.Duration
+	// isCongested says that the session's congestionWindow releases all requests, and the gates none.
+	isCongested bool
+}
 
 func (e *environment) getGateClock(s *shardState) gateClock {
-	return gateClock{e.now, s.batches.getLastRoundTrip(), e.config.DecisionTimeout}
+	return gateClock{e.now, s.batches.getLastRoundTrip(), e.config.DecisionTimeout, s.congestion.isLimited()}
 }
 
 // isLeaderOverloaded reports whether more attempts would only make them all time out.
-func (c gateClock) isLeaderOverloaded() bool { return c.roundTrip > c.decisionTimeout/2 }
+func (c gateClock) isLeaderOverloaded() bool {
+	return c.isCongested || c.roundTrip > c.decisionTimeout/2
+}
 
 // floorGates has the gates of the recent windows.
 type floorGates map[gateKey]*floorGate
@@ -128,7 +134,7 @@ func (gates floorGates) expire(now protocol.Window) {
 }
 
 func (g *floorGate) hasRoom(clock gateClock) bool {
-	if g.undecidedCount < g.margin {
+	if g.undecidedCount < g.margin && !clock.isCongested {
 		return true
 	}
 	delay := min(clock.roundTrip+clock.now-g.answeredAt, clock.decisionTimeout/2)
@@ -199,10 +205,10 @@ func (g *floorGate) isOversubscribed() bool {
 	return g.wasFlooding || share > 0 && float64(len(g.held)) > share
 }
 
-// release counts a held request as undecided, and returns it. That is the oldest, unless the gate is oversubscribed.
-// Some are then above the floor in any order, and those that have waited longest would be late.
-func (g *floorGate) release() *Request {
-	request := g.takeHeld(g.isOversubscribed())
+// release counts a held request as undecided, and returns it. That is the oldest, unless the gate is oversubscribed or
+// the session congested. Some are then refused in any order, and those that have waited longest would be late.
+func (g *floorGate) release(isCongested bool) *Request {
+	request := g.takeHeld(isCongested || g.isOversubscribed())
 	request.admission.gate.isWaiting = false
 	g.undecidedCount++
 	return request
@@ -256,12 +262,12 @@ func (q gateQueue) countRequests() (count int) {
 }
 
 // releaseInTurn passes up to maxCount held requests to send, one from each gate in turn, and returns their count.
-func (q *gateQueue) releaseInTurn(maxCount int, send func(*Request)) (count int) {
+func (q *gateQueue) releaseInTurn(maxCount int, isCongested bool, send func(*Request)) (count int) {
 	for count < maxCount && len(*q) > 0 {
 		gate := (*q)[0]
 		(*q)[0], *q = nil, (*q)[1:]
 		if gate.dropEnded() {
-			send(gate.release())
+			send(gate.release(isCongested))
 			count++
 		}
 		if gate.isListed = gate.dropEnded(); gate.isListed {
@@ -295,7 +301,7 @@ func (q *gateQueue) open(owner gateOwner, clock gateClock, minTimeLeft time.Dura
 			gate.held[0].admission.gate.leave()
 		}
 		for gate.dropEnded() && (gate.hasRoom(clock) || gate.isBehind(clock)) {
-			restateRequest(gate.release())
+			restateRequest(gate.release(false))
 		}
 		gate.isListed = len(gate.held) > 0
 		return !gate.isListed

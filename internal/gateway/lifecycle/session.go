@@ -90,6 +90,7 @@ func (s *session) endGeneration(next *Guard) {
 	s.shard.attempts.endGeneration()
 	s.shard.settlements.endGeneration()
 	s.shard.batches.discard()
+	s.shard.congestion = congestionWindow{}
 	s.shard.route.restart(s.uptime, next)
 }
 
@@ -125,7 +126,7 @@ func (s *session) acceptReply(reply *protocol.ShardReply) bool {
 	s.repliedAt, s.resetCount, s.weight = s.uptime, 0, int(reply.Weight)
 	s.applyFanIn(reply.FanIn)
 	s.shard.route.recordReply(s.uptime)
-	s.shard.batches.acknowledge(s.shard, int(s.sentCount-reply.Received), s.uptime)
+	s.shard.batches.acknowledge(s.environment, s.shard, int(s.sentCount-reply.Received))
 	return true
 }
 

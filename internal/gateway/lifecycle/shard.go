@@ -11,7 +11,8 @@ type shardState struct {
 	batches sentBatches
 	route   shardRoute
 
-	attempts attemptQueue
+	attempts   attemptQueue
+	congestion congestionWindow
 	// holdingGates outlive a generation of the session, since their requests were never sent.
 	holdingGates gateQueue
 

@@ -230,7 +230,7 @@ func (t *ticketTracker) tick() {
 
 func (t *ticketTracker) tickUndecided(request *Request) {
 	if request.phase <= phaseUndecided && request.timeout.hasExpired(t.environment) {
-		t.finishRequest(request, t.admission.getExpiryReason(request))
+		t.admission.expireRequest(request)
 	} else if request.phase == phaseParked && t.isFresh() {
 		t.resumeRequest(request)
 	}
