@@ -69,16 +69,23 @@ func (s *Server) acceptConns(listener net.Listener, isHeavy bool) {
 		conn.socket.SetPriority(conn.chooseFirstPriority())
 		conn.start()
 		if acceptCount%acceptsPerYield == 0 {
+			if queue := s.getHeavyQueue(); queue != nil {
+				queue.startWatching()
+			}
 			runtime.Gosched()
 		}
 	}
 }
 
+func (s *Server) getHeavyQueue() *heavyQueue {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.heavyQueue
+}
+
 // CloseListener closes the listener of Serve once no connection waits to be accepted, since the kernel resets those.
 func (s *Server) CloseListener(listener net.Listener) {
-	s.mutex.Lock()
-	queue := s.heavyQueue
-	s.mutex.Unlock()
+	queue := s.getHeavyQueue()
 	wait.Until(context.Background(), maxCloseDelay, time.Millisecond, func() bool {
 		return !hasWaitingConns(listener) && (queue == nil || !hasWaitingConns(queue.heavyListener))
 	})

@@ -20,9 +20,13 @@ const (
 // queueCheckInterval lets 200,000 connections a second fill no more than half of the default net.core.somaxconn.
 const queueCheckInterval = 10 * time.Millisecond
 
+// standingCheckCount checks in a row tell a standing queue from a burst.
+const standingCheckCount = 3
+
 // heavyQueue is the accept queue of the heavy sources. While it is over half full, their SYN packets are dropped, so
 // that it does not overflow and the excess clients wait in connect. An overflow also drops the last packet of
 // handshakes. Those clients are connected and send requests, which are reset once the kernel has expired the handshake.
+// The other sources' SYN packets are dropped too, while the main queue stays over three quarters full.
 // journal/overload.md compares TCP_DEFER_ACCEPT.
 type heavyQueue struct {
 	logger *slog.Logger
@@ -32,7 +36,9 @@ type heavyQueue struct {
 	mutex      sync.Mutex // protects the fields below
 	keys       []sourceKey
 	isDropping bool
-	isWatching bool // watchLength is running
+	// mainFullCount counts the latest checks in a row that found the main queue over three quarters full.
+	mainFullCount int
+	isWatching    bool // watchLength is running
 }
 
 // openHeavyQueue opens the queue on the address of main.
@@ -53,7 +59,7 @@ func openHeavyQueue(main net.Listener, loop *eventloop.Loop, logger *slog.Logger
 		return nil, errors.Join(err, heavy.Close())
 	}
 	queue := &heavyQueue{logger: logger, mainListener: main, heavyListener: heavy, dropListener: drop}
-	if err := steerSources(main, nil, heavyListenerIndex); err != nil {
+	if err := steerSources(main, nil, heavyListenerIndex, mainListenerIndex); err != nil {
 		queue.close()
 		return nil, err
 	}
@@ -71,30 +77,54 @@ func (q *heavyQueue) setSources(keys []sourceKey) {
 	defer q.mutex.Unlock()
 	q.keys = keys
 	q.updateSteeringLocked()
+	q.startWatchingLocked()
+}
+
+// startWatching begins to check the queues' lengths, for a caller that accepts many connections.
+func (q *heavyQueue) startWatching() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.startWatchingLocked()
+}
+
+func (q *heavyQueue) startWatchingLocked() {
 	if !q.isWatching {
 		q.isWatching = true
 		go q.watchLength()
 	}
 }
 
-// watchLength runs until the queue has no sources or is closed.
+// watchLength runs until the queue is closed, or has no sources while the main queue is empty.
 func (q *heavyQueue) watchLength() {
 	for q.checkLength() {
 		time.Sleep(queueCheckInterval)
 	}
 }
 
-// checkLength updates isDropping, and reports whether another check is needed.
+// checkLength updates isDropping and mainFullCount, and reports whether another check is needed.
 func (q *heavyQueue) checkLength() bool {
 	length, capacity, err := measureAcceptQueue(q.heavyListener)
+	mainLength, mainCapacity, mainErr := measureAcceptQueue(q.mainListener)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if mustDrop := length > capacity/2; mustDrop != q.isDropping {
+	previousIndex := q.getDefaultIndexLocked()
+	if q.mainFullCount++; mainLength <= mainCapacity*3/4 {
+		q.mainFullCount = 0
+	}
+	if mustDrop := length > capacity/2; mustDrop != q.isDropping || q.getDefaultIndexLocked() != previousIndex {
 		q.isDropping = mustDrop
 		q.updateSteeringLocked()
 	}
-	q.isWatching = err == nil && len(q.keys) > 0
+	q.isWatching = err == nil && mainErr == nil && len(q.keys)+mainLength > 0
 	return q.isWatching
+}
+
+// getDefaultIndexLocked returns the listener of the sources that are not heavy.
+func (q *heavyQueue) getDefaultIndexLocked() uint32 {
+	if q.mainFullCount >= standingCheckCount {
+		return dropListenerIndex
+	}
+	return mainListenerIndex
 }
 
 func (q *heavyQueue) updateSteeringLocked() {
@@ -102,7 +132,8 @@ func (q *heavyQueue) updateSteeringLocked() {
 	if q.isDropping {
 		listenerIndex = dropListenerIndex
 	}
-	if err := steerSources(q.mainListener, q.keys, listenerIndex); err != nil && !errors.Is(err, net.ErrClosed) {
+	err := steerSources(q.mainListener, q.keys, listenerIndex, q.getDefaultIndexLocked())
+	if err != nil && !errors.Is(err, net.ErrClosed) {
 		q.logger.Warn("heavy sources were not steered", "error", err)
 	}
 }

@@ -42,13 +42,14 @@ func joinListenerGroup(main net.Listener, dropsPackets bool) (net.Listener, erro
 	return config.Listen(context.Background(), "tcp", main.Addr().String())
 }
 
-// steerSources sends the new connections of the sources in keys to the listener at listenerIndex in the group of main.
-func steerSources(main net.Listener, keys []sourceKey, listenerIndex uint32) error {
+// steerSources sends the new connections of the sources in keys to the listener at listenerIndex in the group of main,
+// and all others to that at defaultIndex.
+func steerSources(main net.Listener, keys []sourceKey, listenerIndex, defaultIndex uint32) error {
 	raw, err := main.(syscall.Conn).SyscallConn()
 	if err != nil {
 		return err
 	}
-	program := buildSteeringProgram(keys, listenerIndex)
+	program := buildSteeringProgram(keys, listenerIndex, defaultIndex)
 	return controlSocket(raw, func(descriptor int) error {
 		return unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF,
 			&unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
@@ -81,8 +82,8 @@ func setOption(raw syscall.RawConn, level, option, value int) error {
 }
 
 // buildSteeringProgram returns classic BPF that computes getSourceKey of a SYN, and
-// returns listenerIndex if keys contains the result, and otherwise mainListenerIndex.
-func buildSteeringProgram(keys []sourceKey, listenerIndex uint32) []unix.SockFilter {
+// returns listenerIndex if keys contains the result, and otherwise defaultIndex.
+func buildSteeringProgram(keys []sourceKey, listenerIndex, defaultIndex uint32) []unix.SockFilter {
 	const loadWord, jumpIfEqual = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K
 	program := []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: networkHeaderOffset},
@@ -100,7 +101,7 @@ func buildSteeringProgram(keys []sourceKey, listenerIndex uint32) []unix.SockFil
 	}
 	return append(
 		program,
-		unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: mainListenerIndex},
+		unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: defaultIndex},
 		unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: listenerIndex},
 	)
 }

@@ -181,3 +181,32 @@ func TestHeavySourceWaitsInConnectWhileItsQueueIsOverHalfFull(t *testing.T) {
 		})
 	}
 }
+
+func TestEverySourceWaitsInConnectWhileTheMainQueueStaysNearlyFull(t *testing.T) {
+	t.Parallel()
+	const capacity, source = 8, "127.0.0.2"
+	f := openQueueFixture(t, "127.0.0.1:0")
+	raw, err := f.mainListener.(syscall.Conn).SyscallConn()
+	require.NoError(t, err)
+	require.NoError(t, controlSocket(raw, func(descriptor int) error { return syscall.Listen(descriptor, capacity) }))
+	for range capacity - 1 {
+		_, err := f.dialFrom(source)
+		require.NoError(t, err)
+	}
+	testsupport.WaitUntil(t, time.Minute, time.Millisecond, "new connections go to dropListener", func() bool {
+		f.startWatching()
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		return f.getDefaultIndexLocked() == dropListenerIndex
+	})
+
+	dialResult := make(chan error, 1)
+	go func() {
+		_, err := f.dialFrom(source)
+		dialResult <- err
+	}()
+	time.Sleep(200 * time.Millisecond)
+	require.Empty(t, dialResult, "connect must neither succeed nor fail")
+	f.acceptWithin(f.mainListener, time.Minute)
+	require.NoError(t, <-dialResult)
+}

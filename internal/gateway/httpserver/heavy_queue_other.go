@@ -11,7 +11,7 @@ import (
 
 func joinListenerGroup(net.Listener, bool) (net.Listener, error) { return nil, errors.ErrUnsupported }
 
-func steerSources(net.Listener, []sourceKey, uint32) error { return errors.ErrUnsupported }
+func steerSources(net.Listener, []sourceKey, uint32, uint32) error { return errors.ErrUnsupported }
 
 func measureAcceptQueue(net.Listener) (length, capacity int, err error) {
 	return 0, 0, errors.ErrUnsupported

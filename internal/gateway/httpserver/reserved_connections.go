@@ -77,8 +77,31 @@ func (c *Conn) choosePriority() eventloop.Priority {
 	return eventloop.PriorityNormal
 }
 
+const (
+	// Each socket that waits for the event loop raises the limits by surplusPerBacklogSocket connections.
+	surplusPerBacklogSocket = 8
+	// Within that surplus, one in responsesPerEarlyClose responses closes its connection, which admits a waiting one.
+	responsesPerEarlyClose = 8
+)
+
 // isSurplus reports whether the connection must close after the current response.
+//
+// During a backlog, clients have no idle connection and replace each one that closes. That adds half to the cost of a
+// request, so the backlog would sustain itself. journal/congestion-collapse.md has the measurements.
 func (c *Conn) isSurplus() bool {
-	return c.isTemporary && !c.isReserved && c.server.isAboveSoftLimit() ||
-		c.hasFloor && int(c.server.floorConnectionCount.Load()) > c.server.getKeepAliveLimit()
+	s, excess := c.server, c.countExcessConnections()
+	return excess > 0 && (excess > surplusPerBacklogSocket*s.Loop.GetBacklogCount() ||
+		s.earlyCloseTurn.Add(1)%responsesPerEarlyClose == 0)
+}
+
+// countExcessConnections returns the most by which the server exceeds a limit that applies to the connection, or 0.
+func (c *Conn) countExcessConnections() (excess int) {
+	s := c.server
+	if c.isTemporary && !c.isReserved {
+		excess = max(excess, s.GetConnectionCount()-s.getSoftLimit())
+	}
+	if c.hasFloor {
+		excess = max(excess, int(s.floorConnectionCount.Load())-s.getKeepAliveLimit())
+	}
+	return excess
 }

@@ -77,7 +77,9 @@ type Server struct {
 	draining      atomic.Bool
 	closesIdle    atomic.Bool
 	evictionCount atomic.Uint64
-	anonymous     Account
+	// earlyCloseTurn counts the responses to which responsesPerEarlyClose applies.
+	earlyCloseTurn atomic.Uint64
+	anonymous      Account
 	// shared is the account of the HTTP/2 connections that have carried the requests of several.
 	shared Account
 

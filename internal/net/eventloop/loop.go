@@ -51,6 +51,8 @@ type Loop struct {
 	skipsSleep bool
 	// isWaiting is set while Run may block, and so needs an interrupt.
 	isWaiting atomic.Bool
+	// backlogCount is the result of GetBacklogCount.
+	backlogCount atomic.Int64
 
 	mutex   sync.Mutex // protects the fields below
 	sockets []*Socket  // by descriptor
@@ -88,6 +90,9 @@ func (l *Loop) RequestRound() {
 	}
 }
 
+// GetBacklogCount returns the count of sockets whose input the latest round has left to later ones.
+func (l *Loop) GetBacklogCount() int { return int(l.backlogCount.Load()) }
+
 // SkipSleep starts the next round at once. Only finishRound may call it.
 func (l *Loop) SkipSleep() { l.skipsSleep = true }
 
@@ -116,6 +121,7 @@ func (l *Loop) Run(ctx context.Context, finishRound func() time.Duration) {
 			drainedAt = roundStart.Sub(l.start)
 		}
 		ready, hasBacklog = l.waiting.take(ready[:0])
+		l.backlogCount.Store(int64(l.waiting.countSockets()))
 		runWeightedBatch(len(ready), sumWeights(ready), handleInput)
 		clear(ready)
 		l.roundRequested.Store(false)

@@ -76,6 +76,13 @@ func (r *readyQueues) add(socket *Socket, notBefore time.Duration) {
 	}
 }
 
+func (r *readyQueues) countSockets() (count int) {
+	for priority, queue := range r.queues {
+		count += len(queue) - r.heads[priority]
+	}
+	return count
+}
+
 // take moves one round's sockets to ready, and reports whether more are waiting.
 func (r *readyQueues) take(ready []*Socket) (_ []*Socket, hasBacklog bool) {
 	for priority, queue := range r.queues {
