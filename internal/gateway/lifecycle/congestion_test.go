@@ -22,7 +22,7 @@ func newRetryingLoad(t *testing.T) *retryingLoad {
 
 // run offers 4 new requests each millisecond, and decides decidedCount attempts after latency. It returns the count of
 // the answers, and their longest delay.
-func (l *retryingLoad) run(duration, latency time.Duration, decidedCount int) (answerCount int, maxDelay time.Duration) {
+func (l *retryingLoad) run(duration, latency time.Duration, decidedCount int) (answerCount int, delay time.Duration) {
 	for end := l.time + duration; l.time < end; l.runFor(time.Millisecond) {
 		for range 4 {
 			l.submitAged(assuredTenant, 0)
@@ -39,13 +39,13 @@ func (l *retryingLoad) run(duration, latency time.Duration, decidedCount int) (a
 		l.finished = nil
 		for _, request := range finished {
 			if request.EndReason == EndAnswered {
-				answerCount, maxDelay = answerCount+1, max(maxDelay, request.DecidedAt-request.ReceivedAt)
+				answerCount, delay = answerCount+1, max(delay, request.DecidedAt-request.ReceivedAt)
 			} else if count := l.retryCounts[request]; count < 2 {
 				l.retryCounts[l.submitAged(assuredTenant, 0)] = count + 1
 			}
 		}
 	}
-	return answerCount, maxDelay
+	return answerCount, delay
 }
 
 func TestRetriesDoNotSustainTheLeadersBacklog(t *testing.T) {
