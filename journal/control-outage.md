@@ -15,4 +15,4 @@ a revocation, which must hold everywhere within 1 s, or removed a dead worker's 
 | A majority of all guards attests it | Control would need their leave to commit, so they would be its quorum. That is a control group with more voters, which exists |
 | Each cell keeps its own keys and capacity | Removes the shared failure, but also global reservations (P1 with a skewed load) and small shared pools |
 
-What does reduce the risk: five voters in different cells, and an outage that ends when the majority returns. It does not always: see the handshake storm in [worker-heartbeats.md](worker-heartbeats.md).
+What does reduce the risk: five voters in different cells, and an outage that ends when the majority returns. [worker-search.md](worker-search.md) has what the workers do then.

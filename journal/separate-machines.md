@@ -73,5 +73,5 @@ Two more on an otherwise idle 32-core machine, at 16 to 26% steal, were void too
 | 4, unsteered | 863, 939; 27.0, 29.1 | 374, 376; 21.7, 21.8 | 295, 306; 8.7, 8.4 | 39 / 117, 40 / 146 | 0, 2 | 0, 0 |
 | 8, unsteered | 979, 890; 36.2, 31.9 | 378, 406; 23.8, 24.6 | 326, 321; 9.9, 10.1 | 50 / 167, 50 / 129 | 1, 4 | 72, 2 |
 
-Steered, from 1 to 8 cells, a guard's CPU time grows by 16% and its segments by 54%; a gateway's by 13% and 22%; a worker's by 53% and 51%. Every missed floor was in the zone's loss, and none was traced.
+Steered, from 1 to 8 cells, a guard's CPU time grows by 16% and its segments by 54%; a gateway's by 13% and 22%; a worker's by 53% and 51%. Every missed floor was in the zone's loss; [bugs/clock-offset-gives-false-missed-floors.md](bugs/clock-offset-gives-false-missed-floors.md) has the likely cause.
 P2 to P6 held in all 16 runs. The full 1.8M requests/s was therefore not run.

@@ -16,6 +16,8 @@ A worker's guards are those of a cell chosen by hash. The cell of its slots woul
 
 ## Dials
 
+[worker-search.md](worker-search.md) has the design that replaced this one, which is last in `663c033e`.
+
 `benchmarks/heartbeats` with 3,200 workers and 9 guards on four cores, whose three voters pause for 2 s. That machine has the CPU time for about 1,500 handshakes a second, and the emulators lack it as much as the guards,
 so it is far harsher than separate machines. One run each:
 

@@ -56,15 +56,18 @@ func (r *stallReporter) handlePing(process protocol.Incarnation, ping *protocol.
 	return true
 }
 
+func isCatalogCurrent(now, catalogTime protocol.Time) bool {
+	return now != 0 && now.Sub(catalogTime) < stalledCatalogAge
+}
+
 // isControlStalled also holds while this guard lacks the cluster time, as after a restart of all.
 func (s *Server[C]) isControlStalled(now protocol.Time) bool {
-	isCurrent := func(catalogTime protocol.Time) bool { return now != 0 && now.Sub(catalogTime) < stalledCatalogAge }
-	if isCurrent(s.Catalog.Get().Time) {
+	if isCatalogCurrent(now, s.Catalog.Get().Time) {
 		return false
 	}
 	peers, stalledCount := s.process.ListPeers(), 1
 	for _, peer := range peers {
-		if status := s.process.GetLinkStatus(peer); isCurrent(status.CatalogTime) {
+		if status := s.process.GetLinkStatus(peer); isCatalogCurrent(now, status.CatalogTime) {
 			return false
 		} else if !status.IsSilent && !status.IsOutdated {
 			stalledCount++

@@ -65,3 +65,14 @@ func TestStallIsReportedToAllButTheProbesUntilOneIsAnsweredElsewhere(t *testing.
 		require.NotContains(t, listAdvice(), true)
 	}
 }
+
+func TestLeaderCountsAsAnsweringBrieflyAfterAnAnswerOrAnElection(t *testing.T) {
+	var queue heartbeatQueue
+	require.False(t, queue.isLeaderAnswering(time.Second, true))
+	queue.addHeartbeats(&protocol.Heartbeats{}, 1)
+	queue.takeAnsweredSummary(queue.takeSummaries(time.Second, 1)[0].Sequence)
+	require.True(t, queue.isLeaderAnswering(2*time.Second, true))
+	require.False(t, queue.isLeaderAnswering(2*time.Second+maxAnswerGap, false))
+	require.True(t, queue.isLeaderAnswering(3*time.Second, true))
+	require.False(t, queue.isLeaderAnswering(3*time.Second+maxAnswerGap, true))
+}

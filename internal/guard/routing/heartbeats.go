@@ -34,8 +34,8 @@ type heartbeatQueue struct {
 	sent                    []sentSummary // in order of Sequence
 	lastSequence            uint64
 	// hasNewAnswer is set by each answer, and answeredAt is when isLeaderAnswering last found it set.
-	hasNewAnswer bool
-	answeredAt   time.Duration
+	hasNewAnswer, wasCatalogStale bool
+	answeredAt                    time.Duration
 }
 
 type sentSummary struct {
@@ -87,12 +87,15 @@ func (q *heartbeatQueue) takeAnsweredSummary(sequence uint64) *protocol.Heartbea
 	return summary
 }
 
-func (q *heartbeatQueue) isLeaderAnswering(now time.Duration) bool {
+// isLeaderAnswering reports whether the control leader has answered within maxAnswerGap. A catalog that is current
+// again counts as an answer, since the first summary after an election has none yet.
+func (q *heartbeatQueue) isLeaderAnswering(now time.Duration, isCatalogCurrent bool) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.hasNewAnswer {
-		q.hasNewAnswer, q.answeredAt = false, now
+	if q.hasNewAnswer || isCatalogCurrent && q.wasCatalogStale {
+		q.answeredAt = now
 	}
+	q.hasNewAnswer, q.wasCatalogStale = false, !isCatalogCurrent
 	return q.answeredAt != 0 && now-q.answeredAt < maxAnswerGap
 }
 
@@ -107,7 +110,8 @@ func (s *Server[C]) handleHeartbeats(payload []byte) error {
 // SendSummaries sends the waiting heartbeats to the control leader, at the monotonic time now.
 func (s *Server[C]) SendSummaries(now time.Duration) {
 	clusterTime, wall := s.process.ReadClocks()
-	s.stall.setStatus(s.isControlStalled(clusterTime), s.heartbeats.isLeaderAnswering(now))
+	isAnswering := s.heartbeats.isLeaderAnswering(now, isCatalogCurrent(clusterTime, s.Catalog.Get().Time))
+	s.stall.setStatus(s.isControlStalled(clusterTime), isAnswering)
 	for _, summary := range s.heartbeats.takeSummaries(now, wall) {
 		if !s.process.DeliverSummary(s.Self, summary) {
 			s.relayToLeader(protocol.ControlGroup, protocol.FrameHeartbeatSummary, summary)

@@ -21,8 +21,8 @@ const (
 	// electionTimeout replaces answerTimeout while the guard returns pongs. It covers an election of
 	// the control leader, so that one does not make every worker dial.
 	electionTimeout = 300 * time.Millisecond
-	// resendDelay repeats unanswered heartbeats during electionTimeout, because a guard without a leader drops them.
-	resendDelay = 110 * time.Millisecond
+	// pongTimeout is how long a guard counts as responding after a ping, and gets no heartbeats but the regular ones.
+	pongTimeout = 110 * time.Millisecond
 	// redialDelay is the time from the loss of the answering connection to the next dial.
 	redialDelay = 20 * time.Millisecond
 	// maxUnansweredPings on a connection stop its heartbeats until its next frame.
@@ -76,7 +76,7 @@ func (g *guardState[C]) isWritable() bool {
 }
 
 func (g *guardState[C]) isResponding(now time.Duration) bool {
-	return g.phase == phaseConnected && (g.unansweredPingCount == 0 || now-g.silentSince < resendDelay)
+	return g.phase == phaseConnected && (g.unansweredPingCount == 0 || now-g.silentSince < pongTimeout)
 }
 
 func (g *guardState[C]) recordPing(now time.Duration) {
@@ -102,13 +102,10 @@ func (s *Selector[C]) BeginHeartbeats(now time.Duration) (conns []C, shouldPing 
 		s.closeExpiredStandbys(now)
 		s.awaitAnswer(now, answerTimeout)
 	}
-	s.resendAt = now + resendDelay
-	if s.resendAt > s.awaitingSince+electionTimeout {
-		s.resendAt = 0
-	}
+	s.resendAt = 0
 	for index := range s.guards {
 		if guard := &s.guards[index]; guard.isActive && guard.isWritable() &&
-			(!isResend || now-guard.pingedAt >= resendDelay) {
+			(!isResend || now-guard.pingedAt >= pongTimeout) {
 			conns = append(conns, guard.conn)
 			if shouldPing {
 				guard.recordPing(now)

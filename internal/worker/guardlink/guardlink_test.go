@@ -190,19 +190,17 @@ func TestOutageReplacesOnlyConnectionsWithoutPongs(t *testing.T) {
 	require.Equal(t, []int{4, 2, 3}, f.beginHeartbeats())
 }
 
-func TestControlElectionCausesResendsAndNoDial(t *testing.T) {
+func TestControlElectionCausesNoAdditionalHeartbeatAndNoDial(t *testing.T) {
 	f := newFixture(t, 3)
 	f.beginHeartbeats()
-	for range 2 {
-		require.False(t, f.IsResendDue(f.now))
-		f.advanceTime(120 * time.Millisecond)
-		require.True(t, f.IsResendDue(f.now))
-		require.Equal(t, []int{1}, f.beginHeartbeats())
-		f.pong(1, false)
-	}
-	require.Equal(t, []int{0}, f.dialedIndexes)
-	f.advanceTime(70 * time.Millisecond)
+	f.advanceTime(200 * time.Millisecond)
 	require.False(t, f.IsResendDue(f.now))
+	require.Equal(t, []int{1}, f.beginHeartbeats())
+	f.pong(1, false)
+	f.advanceTime(95 * time.Millisecond)
+	require.False(t, f.IsResendDue(f.now))
+	require.Equal(t, []int{0}, f.dialedIndexes)
+	f.advanceTime(15 * time.Millisecond)
 	require.Equal(t, []int{0, 1}, f.dialedIndexes, "a guard that returns only pongs")
 }
 
