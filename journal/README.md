@@ -62,6 +62,7 @@ One file for each design decision: the problem, the options with their figures, 
 - [Floors that a gateway missed](floors-at-the-gateway.md)
 - [Assured streams first, on links and at the gateway](stream-priority.md)
 - [A gateway whose machine is the bottleneck](packet-loss.md)
+- [A gateway's machine that does not recover from a queue in the network](packet-limited-collapse.md)
 - [HAProxy in a flood](balancer.md)
 - [A shard's decision capacity](decision-capacity.md)
 - [A gateway that reaches the guards but no worker](cut-off-gateway.md)

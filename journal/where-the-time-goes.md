@@ -93,7 +93,7 @@ P2 to P6 held over 13.96M acknowledged decisions. The run is void as a whole: af
 
 ## Past the peak
 
-Run 8 raised the best-effort load in steps of 10 to 12 s.
+Run 8 multiplied the best-effort load by 2, 3, 5 and 9, for 10 to 12 s each, with two generators on each machine.
 
 | Offered/s | Completed/s | Missed floors | On time | Added | What limited it |
 |---|---|---|---|---|---|
@@ -105,7 +105,7 @@ Run 8 raised the best-effort load in steps of 10 to 12 s.
 | 180,000 again, 4 to 14 s later | 179,000 | 192 | 98.3% | 50 / 11,848 | **One gateway machine did not recover** |
 
 The guards were never the limit: at most 52% busy, with 1 ms to decide. The machine that did not recover had 3% of steal. It carried 150,000 packets/s for 4,600 requests/s, half of those that it sent were
-retransmissions, and it accepted a connection for each request. Its latency kept more requests open than its gateways keep connections for, so they closed each one after its response, which kept the latency.
+retransmissions, and it accepted a connection for each request. [packet-limited-collapse.md](packet-limited-collapse.md) has the cause, a fix that lost, and HTTP/2, which avoids it.
 
 ## Every run
 
