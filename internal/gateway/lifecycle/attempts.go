@@ -123,7 +123,7 @@ func (q *attemptQueue) addToBatch(batch *protocol.ShardRequest, room *int) (used
 	}
 	isCongested := q.shard.congestion.isLimited()
 	if isCongested {
-		heldRoom = min(q.shard.congestion.getRoom()-len(q.inFloor), *room)
+		heldRoom = min(q.getCongestionRoom(), *room)
 	}
 	used.attemptCount += q.shard.holdingGates.releaseInTurn(heldRoom, isCongested, restateRequest)
 	if !isRouteSilent {

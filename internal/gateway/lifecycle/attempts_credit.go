@@ -74,10 +74,13 @@ func (q *attemptQueue) hasCreditedItems() bool {
 // hasRoomForHeld reports whether the next batch may take a request that a gate holds.
 func (q *attemptQueue) hasRoomForHeld() bool {
 	if q.shard.congestion.isLimited() {
-		return q.shard.congestion.getRoom() > 0
+		return q.getCongestionRoom() > 0
 	}
 	return q.credit.getAttemptRoom() > 0
 }
+
+// getCongestionRoom counts the released attempts too, which wait while the route is silent.
+func (q *attemptQueue) getCongestionRoom() int { return q.shard.congestion.getRoom() - len(q.inFloor) }
 
 func (q *attemptQueue) isWaitingForCredit() bool {
 	return q.credit.getAttemptRoom() < len(q.bestEffort)
