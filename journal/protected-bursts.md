@@ -33,6 +33,7 @@ The wrong guess was that a burst should count toward its contract's concurrency 
 ## Cost
 
 A contract far beyond its slot share gets half of the burst slots, and not the whole idle pool. With 19 times its share, 1,819 requests completed and 219 timed out, against 2,178 and 0.
+On a real cluster, `other-contracts.yaml` passes (one run), and 331 requests beyond their slot share time out, against 202 and 52 preemptions before.
 
 ## The wait for a preemption
 

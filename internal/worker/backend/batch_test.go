@@ -78,17 +78,19 @@ func TestBatchWithAFailedPartIsNotBilled(t *testing.T) {
 
 func TestBatchStaysWithinTheSlotsOfAnyServer(t *testing.T) {
 	partSizes := make(chan int, 5)
-	var f *fixture
+	var started atomic.Pointer[fixture]
 	config := startMock(t, func(writer http.ResponseWriter, request *http.Request) {
 		var rows []string
 		for index := range gjson.Get(readBody(request), "input").Array() {
 			rows = append(rows, fmt.Sprintf(`{"index":%d,"embedding":[1]}`, index))
 		}
+		f := started.Load()
 		f.Update(func(protocol.Time, *core.Host) { assert.Equal(t, len(rows), f.backend.worker.GetUsedSlots()) })
 		partSizes <- len(rows)
 		writeFlushed(writer, `{"data":[`+strings.Join(rows, ",")+`]}`)
 	}, nil)
-	f = startFixture(t, config, 4, 0)
+	f := startFixture(t, config, 4, 0)
+	started.Store(f)
 	result, _ := f.waitForResult(f.submitRequest(protocol.EndpointEmbeddings, batchRequest))
 	require.JSONEq(t, "[0,1,2,3,4]", gjson.GetBytes(result.Body, "data.#.index").Raw)
 	require.Equal(t, []int{3, 2}, []int{<-partSizes, <-partSizes})
