@@ -179,7 +179,7 @@ func (n *Node) serveShardResumption(peer pki.Identity, stream net.Conn) {
 // catalog may then have revoked keys, or tenant IDs that will name other tenants.
 func (n *Node) isOfEndedEpoch(conn *transport.Conn) bool {
 	// The connection's epoch ends before the catalog is published, so it is read last.
-	return n.router.GetLatestEpoch() > n.GetCatalog().Restore.Epoch || conn.HasEpochEnded()
+	return n.router.GetLatestStart() > n.GetCatalog().Restore.Epoch || conn.HasEpochEnded()
 }
 
 // followEpochs logs the epochs of the shards while this process leads the control group.

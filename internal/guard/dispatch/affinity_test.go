@@ -36,10 +36,10 @@ func runTurn(s *Scheduler, job *Job) SubmitResult {
 
 func TestNextTurnFollowsItsPrefixUnlessTheWorkerIsSilent(t *testing.T) {
 	s := newTestScheduler(64)
-	first := runTurn(s, newTurnJob(bestEffortTenant, testEpoch, 1, 10)).Placement
+	first := runTurn(s, newTurnJob(bestEffortTenant, testStart, 1, 10)).Placement
 	assert.Zero(t, first.CachedTokens)
 
-	job := newTurnJob(bestEffortTenant, testEpoch.Add(time.Second), 1, 40)
+	job := newTurnJob(bestEffortTenant, testStart.Add(time.Second), 1, 40)
 	job.Proposal = protocol.Proposal{Present: true, Admit: true}
 	job.Proposal.Workers[0] = first.Worker%64 + 1
 	second := runTurn(s, job)
@@ -48,22 +48,22 @@ func TestNextTurnFollowsItsPrefixUnlessTheWorkerIsSilent(t *testing.T) {
 	assert.Equal(t, protocol.OverridePrefixCache, second.Override)
 
 	setLiveness(s, first.Worker, catalog.Silent)
-	third := runTurn(s, newTurnJob(bestEffortTenant, testEpoch.Add(2*time.Second), 1, 41)).Placement
+	third := runTurn(s, newTurnJob(bestEffortTenant, testStart.Add(2*time.Second), 1, 41)).Placement
 	assert.NotContains(t, []protocol.WorkerID{0, first.Worker}, third.Worker)
 	assert.Zero(t, third.CachedTokens)
 }
 
 func TestEqualHashesOfTwoTenantsDoNotMatch(t *testing.T) {
 	s := newTestScheduler(1)
-	runTurn(s, newTurnJob(bestEffortTenant, testEpoch, 1, 10))
-	assert.Zero(t, runTurn(s, newTurnJob(assuredTenant, testEpoch, 1, 10)).Placement.CachedTokens)
-	assert.NotZero(t, runTurn(s, newTurnJob(assuredTenant, testEpoch, 1, 10)).Placement.CachedTokens)
+	runTurn(s, newTurnJob(bestEffortTenant, testStart, 1, 10))
+	assert.Zero(t, runTurn(s, newTurnJob(assuredTenant, testStart, 1, 10)).Placement.CachedTokens)
+	assert.NotZero(t, runTurn(s, newTurnJob(assuredTenant, testStart, 1, 10)).Placement.CachedTokens)
 }
 
 func TestUnstartedJobLeavesItsPrefixWithTheFormerWorker(t *testing.T) {
 	s := newTestScheduler(64)
-	cachingWorker := runTurn(s, newTurnJob(bestEffortTenant, testEpoch, 1, 10)).Placement.Worker
-	now := testEpoch.Add(time.Second)
+	cachingWorker := runTurn(s, newTurnJob(bestEffortTenant, testStart, 1, 10)).Placement.Worker
+	now := testStart.Add(time.Second)
 	job := newTurnJob(bestEffortTenant, now, 1, 11)
 	require.Equal(t, cachingWorker, s.Submit(now, job).Placement.Worker)
 	s.Unassign(now, job, false)
@@ -76,7 +76,7 @@ func TestUnstartedJobLeavesItsPrefixWithTheFormerWorker(t *testing.T) {
 
 func TestPrefixesAddBoundedConnectionsToASubset(t *testing.T) {
 	const workerCount = 4 * maxOutsideAddresses
-	s, now := newLargeScheduler(workerCount), testEpoch
+	s, now := newLargeScheduler(workerCount), testStart
 	connected := map[protocol.WorkerID]bool{}
 	for conversation := range uint32(workerCount) {
 		for _, gateway := range []protocol.Incarnation{2 + protocol.Incarnation(conversation), 1} {
@@ -157,7 +157,7 @@ func TestHotPrefixIsAsFastAsWithoutHashes(t *testing.T) {
 func BenchmarkPrefixPlacement(b *testing.B) {
 	for _, hasHashes := range []bool{false, true} {
 		b.Run(fmt.Sprint("hashes=", hasHashes), func(b *testing.B) {
-			s, template := newTestScheduler(2000), newTurnJob(bestEffortTenant, testEpoch, 0, 40)
+			s, template := newTestScheduler(2000), newTurnJob(bestEffortTenant, testStart, 0, 40)
 			random := rand.NewPCG(1, 1)
 			var job Job
 			for b.Loop() {

@@ -64,7 +64,7 @@ func measureStreams(c *cluster, deadline time.Duration) (result streamResult) {
 	var firstTokens []time.Duration
 	for _, r := range c.requests {
 		outcome, isCompleted := &r.outcome, r.outcome.Cause == protocol.CodeNone
-		if elapsed := r.closedAt.Sub(testEpoch); r.closed && isCompleted && elapsed >= c.measureFrom && elapsed < c.runTime {
+		if elapsed := r.closedAt.Sub(testStart); r.closed && isCompleted && elapsed >= c.measureFrom && elapsed < c.runTime {
 			result.tokensPerSecond += float64(r.promptTokens+r.outputTokens) / (c.runTime - c.measureFrom).Seconds()
 		}
 		if !r.closed || !r.Conforming || r.tenant.id != 1 || r.healthyFirstToken > deadline*2/3 {

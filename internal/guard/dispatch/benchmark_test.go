@@ -38,7 +38,7 @@ func newLoadLoop(workerCount, contractCount int, load float64, hasProposals bool
 	s.workers = workerCount
 	s.addTenants(contractCount, tenantSpec{floorRPS: uint32(s.getCapacityRPS() / 2 / float64(contractCount))})
 	s.addTenants(loopTenantCount-contractCount, tenantSpec{})
-	l := &loadLoop{scheduler: New(Config{}), random: rand.New(rand.NewPCG(1, 0)), now: testEpoch, workerCount: workerCount,
+	l := &loadLoop{scheduler: New(Config{}), random: rand.New(rand.NewPCG(1, 0)), now: testStart, workerCount: workerCount,
 		contractCount: contractCount, hasProposals: hasProposals, jobs: make([]Job, int(load*float64(workerCount*testSlots)))}
 	l.step = (loopExecution + shortCommit) / time.Duration(len(l.jobs))
 	l.scheduler.SetCatalog(l.now, s.buildCatalog())
@@ -54,7 +54,7 @@ func (l *loadLoop) replaceJob() {
 	job := &l.jobs[l.cursor]
 	draw := l.random.Uint64()
 	l.cursor, l.elapsed = (l.cursor+1)%len(l.jobs), l.elapsed+l.step
-	l.now = testEpoch.Add(l.elapsed)
+	l.now = testStart.Add(l.elapsed)
 	s.Finish(l.now, job, &protocol.Outcome{CompletionTokens: 16, Execution: loopExecution})
 	for queued := job; queued != nil; {
 		queued, _ = s.Next(l.now)

@@ -35,9 +35,9 @@ func TestRightsDependOnNoEstimate(t *testing.T) {
 				completeJobs(s)
 			}
 			for index := range testConcurrency + testBurst {
-				job := newJob(assuredTenant, testEpoch)
+				job := newJob(assuredTenant, testStart)
 				job.Features.Size.MaxTokens = maxTokens
-				placement := s.Submit(testEpoch, job).Placement
+				placement := s.Submit(testStart, job).Placement
 				require.Equal(t, protocol.PriorityConforming, placement.Priority, "job %d", index)
 				require.Equal(t, index < testConcurrency, job.isWithinConcurrency(), "job %d", index)
 				require.True(t, placement.Deadline == testDeadline && placement.PreemptsBorrowed, "job %d", index)
@@ -49,8 +49,8 @@ func TestRightsDependOnNoEstimate(t *testing.T) {
 func TestNewLeaderGivesTheSameBudgets(t *testing.T) {
 	s, successor := newTestScheduler(32), newTestScheduler(32)
 	for range 2 * testConcurrency {
-		expected := s.Submit(testEpoch, newJob(assuredTenant, testEpoch)).Placement
-		actual := successor.Restore(testEpoch, newJob(assuredTenant, testEpoch), expected.Worker, expected.Priority)
+		expected := s.Submit(testStart, newJob(assuredTenant, testStart)).Placement
+		actual := successor.Restore(testStart, newJob(assuredTenant, testStart), expected.Worker, expected.Priority)
 		assert.Equal(t, []any{expected.Deadline, expected.MinRunTime, expected.Preempt},
 			[]any{actual.Deadline, actual.MinRunTime, actual.Preempt})
 	}
@@ -133,11 +133,11 @@ func TestDelayedOutcomesLeaveNoDebt(t *testing.T) {
 	s := newTestScheduler(32)
 	var jobs []*Job
 	for range testConcurrency + testBurst {
-		jobs = append(jobs, newJob(assuredTenant, testEpoch))
-		s.Submit(testEpoch, jobs[len(jobs)-1])
+		jobs = append(jobs, newJob(assuredTenant, testStart))
+		s.Submit(testStart, jobs[len(jobs)-1])
 	}
 	for _, job := range jobs {
-		s.Finish(testEpoch.Add(time.Second), job, &protocol.Outcome{Execution: testServiceTime})
+		s.Finish(testStart.Add(time.Second), job, &protocol.Outcome{Execution: testServiceTime})
 	}
 	assert.Zero(t, jobs[0].flow.debt)
 }
@@ -146,26 +146,26 @@ func TestJobsOnAFormerShardCountTowardTheConcurrency(t *testing.T) {
 	setup := newScenario(fastCancel, shortCommit)
 	setup.shards, setup.tenants = 2, []tenantSpec{{floorRPS: 100}}
 	source, target := New(Config{}), New(Config{Shard: 1})
-	source.SetCatalog(testEpoch, setup.buildCatalog())
-	sourceJobs := submitJobsWithMaxTokens(source, testEpoch, testConcurrency, 2000)
+	source.SetCatalog(testStart, setup.buildCatalog())
+	sourceJobs := submitJobsWithMaxTokens(source, testStart, testConcurrency, 2000)
 
 	setup.tenants[0].shard = 1
 	current := setup.buildCatalog().Apply(&catalog.Change{Ownerships: []catalog.Ownership{{
 		Tenant: assuredTenant, Owners: []catalog.Owner{{State: catalog.OwnerSealed}, {Sequence: 1, Shard: 1}},
 	}}})
 	publishHeldSlots := func() {
-		source.SetCatalog(testEpoch, current)
+		source.SetCatalog(testStart, current)
 		demands := []*protocol.Demand{&source.GetDemand()[0], nil}
 		current = current.Apply(&catalog.Change{HeldSlots: control.MergeHeldSlots(current, testModel, demands)})
-		target.SetCatalog(testEpoch, current)
+		target.SetCatalog(testStart, current)
 	}
 	publishHeldSlots()
-	assert.Empty(t, submitJobsWithMaxTokens(target, testEpoch, 1, 2000))
+	assert.Empty(t, submitJobsWithMaxTokens(target, testStart, 1, 2000))
 	for _, job := range sourceJobs {
-		source.Finish(testEpoch, job, &protocol.Outcome{Cause: protocol.CodeCancelled})
+		source.Finish(testStart, job, &protocol.Outcome{Cause: protocol.CodeCancelled})
 	}
 	publishHeldSlots()
-	assert.Len(t, submitJobsWithMaxTokens(target, testEpoch, 2*testConcurrency, 2000), testConcurrency)
+	assert.Len(t, submitJobsWithMaxTokens(target, testStart, 2*testConcurrency, 2000), testConcurrency)
 }
 
 func TestOnlyTheTenantsOwnUseIsOutsideItsShare(t *testing.T) {
@@ -182,20 +182,20 @@ func TestOnlyTheTenantsOwnUseIsOutsideItsShare(t *testing.T) {
 		"requests are too long for floors": {200 * time.Millisecond, 0, 0, jobCount, true},
 	} {
 		s := newTestScheduler(32)
-		first := newJob(assuredTenant, testEpoch)
-		s.Submit(testEpoch, first)
-		s.Finish(testEpoch, first, &protocol.Outcome{CompletionTokens: 16, Execution: test.execution})
+		first := newJob(assuredTenant, testStart)
+		s.Submit(testStart, first)
+		s.Finish(testStart, first, &protocol.Outcome{CompletionTokens: 16, Execution: test.execution})
 		for range testSlots { // The workers were paused.
-			stalled := newJob(assuredTenant, testEpoch)
-			s.Submit(testEpoch, stalled)
-			s.Finish(testEpoch, stalled, &protocol.Outcome{CompletionTokens: 16, Execution: test.execution + testDeadline})
+			stalled := newJob(assuredTenant, testStart)
+			s.Submit(testStart, stalled)
+			s.Finish(testStart, stalled, &protocol.Outcome{CompletionTokens: 16, Execution: test.execution + testDeadline})
 		}
 		for index := range test.restoredCount {
-			s.Restore(testEpoch, newJob(assuredTenant, testEpoch), protocol.WorkerID(1+index%32), protocol.PriorityConforming)
+			s.Restore(testStart, newJob(assuredTenant, testStart), protocol.WorkerID(1+index%32), protocol.PriorityConforming)
 		}
 		var last SubmitResult
 		for range test.submitCount {
-			last = s.Submit(testEpoch, newJob(assuredTenant, testEpoch.Add(-test.delay)))
+			last = s.Submit(testStart, newJob(assuredTenant, testStart.Add(-test.delay)))
 		}
 		assert.Equal(t, test.isOutside, last.OutsideShare, name)
 	}
@@ -204,9 +204,9 @@ func TestOnlyTheTenantsOwnUseIsOutsideItsShare(t *testing.T) {
 func TestJobDoesNotWaitBesideFreeSlotsOfALaggingWorker(t *testing.T) {
 	s := newTestScheduler(1)
 	completeJobs(s)
-	s.Tick(testEpoch)
+	s.Tick(testStart)
 	s.inventory.workers[0].isStalled = true
-	assert.NotZero(t, s.Submit(testEpoch, newJob(assuredTenant, testEpoch)).Placement.Worker)
+	assert.NotZero(t, s.Submit(testStart, newJob(assuredTenant, testStart)).Placement.Worker)
 }
 
 // Until their deadline passes, the long jobs cannot be told from bursts of short ones, which P7 covers.
@@ -222,7 +222,7 @@ func TestPreemptionDelayLeavesTwoThirdsOfTheDeadline(t *testing.T) {
 	s := newTestScheduler(8)
 	completeJobs(s)
 	for _, age := range []time.Duration{0, 40 * time.Millisecond} {
-		placement := s.Submit(testEpoch, newJob(assuredTenant, testEpoch.Add(-age))).Placement
+		placement := s.Submit(testStart, newJob(assuredTenant, testStart.Add(-age))).Placement
 		require.Positive(t, placement.PreemptAfter)
 		assert.LessOrEqual(t, age+placement.PreemptAfter+fastCancel, testDeadline/3)
 	}
@@ -232,8 +232,8 @@ func TestPreemptionDelayLeavesTimeForTheCommits(t *testing.T) {
 	s := newTestScheduler(8)
 	completeJobs(s)
 	s.inventory.pools[0].overhead = longCommit.Seconds()
-	job := newJob(assuredTenant, testEpoch)
-	delay := s.Submit(testEpoch, job).Placement.PreemptAfter + fastCancel
+	job := newJob(assuredTenant, testStart)
+	delay := s.Submit(testStart, job).Placement.PreemptAfter + fastCancel
 	assert.LessOrEqual(t, delay.Seconds(), job.flow.pool.getSlack(testDeadline.Seconds()))
 }
 
@@ -245,9 +245,9 @@ func TestNewLeaderLogsNoBurstAsOutsideTheShareForItsMaxTokens(t *testing.T) {
 				completeJobs(s)
 			}
 			for index := range 2 * testSlots {
-				job := newJob(assuredTenant, testEpoch)
+				job := newJob(assuredTenant, testStart)
 				job.Features.Size = protocol.RequestSize{MaxTokens: 2000 * sequenceCount, Sequences: sequenceCount}
-				assert.False(t, s.Submit(testEpoch, job).OutsideShare, "request %d of %d sequences", index, sequenceCount)
+				assert.False(t, s.Submit(testStart, job).OutsideShare, "request %d of %d sequences", index, sequenceCount)
 			}
 		}
 	}

@@ -23,12 +23,12 @@ func BenchmarkChangeOneWorker(b *testing.B) {
 					s.tenants = append(s.tenants, tenantSpec{floorRPS: 1500, shard: protocol.ShardID(index % shardCount)})
 				}
 				current, scheduler := s.buildCatalog(), New(Config{})
-				scheduler.SetCatalog(testEpoch, current)
+				scheduler.SetCatalog(testStart, current)
 				for count := 0; b.Loop(); count++ {
 					worker := *current.GetWorker(protocol.WorkerID(count/2*37%s.workers + 1))
 					changeWorker(&worker)
 					current = current.Apply(&catalog.Change{Workers: []catalog.Worker{worker}})
-					scheduler.SetCatalog(testEpoch, current)
+					scheduler.SetCatalog(testStart, current)
 				}
 			})
 		}

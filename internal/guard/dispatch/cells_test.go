@@ -105,8 +105,8 @@ func TestIncrementsYieldTheInventoryOfANewLeader(t *testing.T) {
 			continue
 		}
 		replacement := New(Config{})
-		replacement.SetCatalog(testEpoch, current)
-		scheduler.SetCatalog(testEpoch, current)
+		replacement.SetCatalog(testStart, current)
+		scheduler.SetCatalog(testStart, current)
 		expected := summarizeLayout(replacement)
 		require.Equal(t, expected, summarizeLayout(scheduler))
 		seenScopes[[2]bool{expected.scope.hasCells, expected.scope.sampleBits > 0}] = true

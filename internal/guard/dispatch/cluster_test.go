@@ -96,7 +96,7 @@ func (s *scenario) run() *cluster {
 		c.Schedule(a.at, func() { a.apply(c) })
 	}
 	c.RunTicks(c.tickSchedulers)
-	for end := testEpoch.Add(s.runTime + drainTime); c.Now < end; {
+	for end := testStart.Add(s.runTime + drainTime); c.Now < end; {
 		c.Step()
 	}
 	for _, r := range c.requests {
@@ -146,7 +146,7 @@ func (c *cluster) failOverShard(shard protocol.ShardID) {
 	}
 }
 
-func (c *cluster) getElapsed() time.Duration { return c.Now.Sub(testEpoch) }
+func (c *cluster) getElapsed() time.Duration { return c.Now.Sub(testStart) }
 
 func (c *cluster) tickSchedulers() {
 	for _, scheduler := range c.schedulers {
@@ -207,7 +207,7 @@ func (t *tenantState) classify(now protocol.Time) (class protocol.Class, conform
 
 // count increments a counter for a request that arrived in the measured interval.
 func (c *cluster) count(arrival protocol.Time, counter *int) {
-	if arrival.Sub(testEpoch) >= c.measureFrom {
+	if arrival.Sub(testStart) >= c.measureFrom {
 		*counter++
 	}
 }
@@ -369,7 +369,7 @@ func (c *cluster) recordOutcome(r *request, outcome *protocol.Outcome) {
 		c.count(r.Arrival, &t.open)
 	case completed:
 		c.count(r.Arrival, &t.completed)
-		if r.Arrival.Sub(testEpoch) >= c.measureFrom {
+		if r.Arrival.Sub(testStart) >= c.measureFrom {
 			c.latencies = append(c.latencies, latency)
 		}
 	case outcome.Cause == protocol.CodePreempted:
@@ -389,7 +389,7 @@ func (c *cluster) recordOutcome(r *request, outcome *protocol.Outcome) {
 		if !completed || latency > testDeadline {
 			c.count(r.Arrival, &t.late)
 		}
-		if completed && r.Arrival.Sub(testEpoch) >= c.measureFrom {
+		if completed && r.Arrival.Sub(testStart) >= c.measureFrom {
 			c.addedLatencies = append(c.addedLatencies, latency-outcome.Execution)
 		}
 	}
@@ -421,7 +421,7 @@ func (c *cluster) RecordEnd(end executionlog.End) {
 
 // recordSlotTime adds the part of an execution that lies in the measured interval.
 func (c *cluster) recordSlotTime(r *request, isUseful bool) {
-	overlap := min(c.Now, testEpoch.Add(c.runTime)).Sub(max(r.start, testEpoch.Add(c.measureFrom)))
+	overlap := min(c.Now, testStart.Add(c.runTime)).Sub(max(r.start, testStart.Add(c.measureFrom)))
 	if r.start == 0 || overlap <= 0 {
 		return
 	}

@@ -14,10 +14,10 @@ func TestAssuredJobWaitsForItsDeadlineBeyondQueueTimeout(t *testing.T) {
 	s := newTestScheduler(0)
 	settings := catalog.DefaultSettings
 	settings.QueueTimeout = time.Millisecond
-	applyChange(s, testEpoch, catalog.Change{Settings: []catalog.Settings{settings}})
-	deadline := testEpoch.Add(s.inventory.catalog.Plans.GetLatest().FindContract(assuredTenant, testModel).Deadline)
-	assured := newJob(assuredTenant, testEpoch)
-	s.Enqueue(testEpoch, assured)
+	applyChange(s, testStart, catalog.Change{Settings: []catalog.Settings{settings}})
+	deadline := testStart.Add(s.inventory.catalog.Plans.GetLatest().FindContract(assuredTenant, testModel).Deadline)
+	assured := newJob(assuredTenant, testStart)
+	s.Enqueue(testStart, assured)
 
 	job, _ := s.NextExpired(deadline.Add(-time.Millisecond))
 	require.Nil(t, job)

@@ -67,7 +67,7 @@ func newTrainedScheduler() (*Scheduler, func(now protocol.Time, id protocol.Work
 	spec := newScenario(fastCancel, shortCommit)
 	spec.workers, spec.tenants = 2, []tenantSpec{{}, {}}
 	s := New(Config{})
-	s.SetCatalog(testEpoch, spec.buildCatalog())
+	s.SetCatalog(testStart, spec.buildCatalog())
 	completeJob := func(now protocol.Time, id protocol.WorkerID) {
 		job := newJob(bestEffortTenant, now)
 		s.Restore(now, job, id, protocol.PriorityBestEffort)
@@ -75,7 +75,7 @@ func newTrainedScheduler() (*Scheduler, func(now protocol.Time, id protocol.Work
 		s.Tick(now)
 	}
 	for index := range 100 {
-		completeJob(testEpoch, protocol.WorkerID(1+index%2))
+		completeJob(testStart, protocol.WorkerID(1+index%2))
 	}
 	return s, completeJob
 }
@@ -84,21 +84,21 @@ func TestHangIsFoundWhateverTheSizeOfOtherJobs(t *testing.T) {
 	for name, finishesLongJobs := range map[string]bool{"finished": true, "open": false} {
 		s, completeJob := newTrainedScheduler()
 		startJob := func(maxTokens uint32) *Job {
-			job := newJob(bestEffortTenant, testEpoch)
+			job := newJob(bestEffortTenant, testStart)
 			job.Features.Size.MaxTokens = maxTokens
-			s.prepareJob(testEpoch, job)
-			s.assigned.assignJob(testEpoch, job, s.inventory.workers[0])
+			s.prepareJob(testStart, job)
+			s.assigned.assignJob(testStart, job, s.inventory.workers[0])
 			return job
 		}
 		for range testSlots {
 			if job := startJob(128_000); finishesLongJobs {
-				s.Finish(testEpoch, job, &protocol.Outcome{Cause: protocol.CodeCancelled})
+				s.Finish(testStart, job, &protocol.Outcome{Cause: protocol.CodeCancelled})
 			}
 		}
 		startJob(16)
-		completeJob(testEpoch.Add(testServiceTime), 2)
+		completeJob(testStart.Add(testServiceTime), 2)
 		require.Empty(t, s.GetWorkerStates()[0].Reason, name)
-		completeJob(testEpoch.Add(time.Second), 2)
+		completeJob(testStart.Add(time.Second), 2)
 		assert.Equal(t, "slow", s.GetWorkerStates()[0].Reason, name)
 	}
 }
@@ -106,16 +106,16 @@ func TestHangIsFoundWhateverTheSizeOfOtherJobs(t *testing.T) {
 func TestFailedAndLongJobsSayNothingAboutAWorker(t *testing.T) {
 	s, completeJob := newTrainedScheduler()
 	for range 100 {
-		job := newJob(bestEffortTenant, testEpoch)
-		s.Submit(testEpoch, job)
-		s.Finish(testEpoch, job, &protocol.Outcome{Cause: protocol.CodeWorkerError})
+		job := newJob(bestEffortTenant, testStart)
+		s.Submit(testStart, job)
+		s.Finish(testStart, job, &protocol.Outcome{Cause: protocol.CodeWorkerError})
 	}
 	for _, maxTokens := range []uint32{0, 128_000} {
-		job := newJob(bestEffortTenant, testEpoch)
+		job := newJob(bestEffortTenant, testStart)
 		job.Features.Size.MaxTokens = maxTokens
-		s.prepareJob(testEpoch, job)
-		s.assigned.assignJob(testEpoch, job, s.inventory.workers[0])
+		s.prepareJob(testStart, job)
+		s.assigned.assignJob(testStart, job, s.inventory.workers[0])
 	}
-	completeJob(testEpoch.Add(time.Minute), 2)
+	completeJob(testStart.Add(time.Minute), 2)
 	assert.Equal(t, []WorkerState{{Worker: 1, Assigned: 2}, {Worker: 2}}, s.GetWorkerStates())
 }

@@ -13,22 +13,22 @@ import (
 func TestRestoredJobDoesNotCountOnAnotherModelsWorkerWithTheSameID(t *testing.T) {
 	for _, id := range []protocol.WorkerID{1, 2} { // Worker 2 registers after Restore.
 		s := newTestScheduler(1)
-		job := newJob(bestEffortTenant, testEpoch)
+		job := newJob(bestEffortTenant, testStart)
 		job.Features.Model++
-		s.Restore(testEpoch, job, id, protocol.PriorityBestEffort)
+		s.Restore(testStart, job, id, protocol.PriorityBestEffort)
 		added := *s.inventory.catalog.Workers.GetFirst()
 		added.ID = 2
-		s.SetCatalog(testEpoch, s.inventory.catalog.Apply(&catalog.Change{Workers: []catalog.Worker{added}}))
+		s.SetCatalog(testStart, s.inventory.catalog.Apply(&catalog.Change{Workers: []catalog.Worker{added}}))
 		listed := s.inventory.lookUpWorker(id)
 		require.Equal(t, added.ModelID, listed.pool.model)
 		require.Zero(t, listed.assigned)
-		s.Unassign(testEpoch, job, false)
+		s.Unassign(testStart, job, false)
 		require.Zero(t, listed.assigned)
 	}
 }
 
 func TestLargePoolHasAContractsTermsBeforeItsPlanBegins(t *testing.T) {
-	s, now := newTestScheduler(1), testEpoch.Window().Start().Add(time.Second)
+	s, now := newTestScheduler(1), testStart.Window().Start().Add(time.Second)
 	model := s.inventory.catalog.Workers.GetFirst().ModelID
 	change := &catalog.Change{PlansVersion: 10, Plans: catalog.Plans{{From: now.Window()}}}
 	for id := range protocol.TenantID(largePoolContracts) {

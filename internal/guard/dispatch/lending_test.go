@@ -28,11 +28,11 @@ func TestLendingFollowsTheCancelDelay(t *testing.T) {
 			entry.CancelDelay = step.cancelDelay
 			change.Workers = append(change.Workers, entry)
 		}
-		applyChange(s, testEpoch, change)
+		applyChange(s, testStart, change)
 		lendings := GetLending(s.inventory.catalog)
 		require.Len(t, lendings, 1)
 		assert.Equal(t, step.expected, lendings[0].Explain())
-		submitted := s.Submit(testEpoch, newJob(bestEffortTenant, testEpoch))
+		submitted := s.Submit(testStart, newJob(bestEffortTenant, testStart))
 		assert.Equal(t, step.expected == "", submitted.Placement.Worker != 0, "cancel delay %s", step.cancelDelay)
 	}
 }
@@ -42,7 +42,7 @@ func newTimedScheduler(cancelDelay time.Duration) *Scheduler {
 	s := newNonPreemptiveScheduler()
 	entry := s.inventory.catalog.Workers.ToSlice()[0]
 	entry.CancelDelay, entry.UnaryTokenTime = cancelDelay, 2*time.Millisecond
-	applyChange(s, testEpoch, catalog.Change{Workers: []catalog.Worker{entry}})
+	applyChange(s, testStart, catalog.Change{Workers: []catalog.Worker{entry}})
 	return s
 }
 
@@ -54,12 +54,12 @@ func newFourTokenJob(now protocol.Time) *Job {
 
 func TestShortRequestIsLentWhateverTheCancelDelay(t *testing.T) {
 	for _, cancelDelay := range []time.Duration{fastCancel, time.Second, neverCancels} {
-		assert.True(t, newTimedScheduler(cancelDelay).Submit(testEpoch, newFourTokenJob(testEpoch)).Admitted, cancelDelay)
+		assert.True(t, newTimedScheduler(cancelDelay).Submit(testStart, newFourTokenJob(testStart)).Admitted, cancelDelay)
 	}
 }
 
 func TestMeasurementsOfAnOverloadDoNotStopLendingForever(t *testing.T) {
-	s, now := newTimedScheduler(fastCancel), testEpoch
+	s, now := newTimedScheduler(fastCancel), testStart
 	for range 4 * trainedSampleCount {
 		job := newJob(assuredTenant, now)
 		job.Features.Size.MaxTokens = 4

@@ -18,8 +18,8 @@ func TestFailedLinkAffectsOnlyItsGateway(t *testing.T) {
 		job.Gateway = gateway
 		return job, s.Submit(now, job).Placement.Worker
 	}
-	failedJob, failedWorker := submitJob(testEpoch, 2)
-	s.Unassign(testEpoch, failedJob, true)
+	failedJob, failedWorker := submitJob(testStart, 2)
+	s.Unassign(testStart, failedJob, true)
 	countJobsOnFailedWorker := func(now protocol.Time, gateway protocol.Incarnation) (count int) {
 		for range 50 {
 			job, id := submitJob(now, gateway)
@@ -31,9 +31,9 @@ func TestFailedLinkAffectsOnlyItsGateway(t *testing.T) {
 		}
 		return count
 	}
-	assert.Greater(t, countJobsOnFailedWorker(testEpoch, 1), 10)
-	assert.Zero(t, countJobsOnFailedWorker(testEpoch, 2))
-	assert.Greater(t, countJobsOnFailedWorker(testEpoch.Add(3*time.Second), 2), 10, "after a successful trial")
+	assert.Greater(t, countJobsOnFailedWorker(testStart, 1), 10)
+	assert.Zero(t, countJobsOnFailedWorker(testStart, 2))
+	assert.Greater(t, countJobsOnFailedWorker(testStart.Add(3*time.Second), 2), 10, "after a successful trial")
 }
 
 func TestUnreachableWorkerIsTriedOnceConformingJobsFillTheOthers(t *testing.T) {
@@ -42,7 +42,7 @@ func TestUnreachableWorkerIsTriedOnceConformingJobsFillTheOthers(t *testing.T) {
 			spec := newScenario(fastCancel, shortCommit)
 			spec.workers, spec.tenants = 2, []tenantSpec{{floorRPS: 600}, {}}
 			s := New(Config{})
-			s.SetCatalog(testEpoch, spec.buildCatalog())
+			s.SetCatalog(testStart, spec.buildCatalog())
 			outcome := &protocol.Outcome{Execution: 20 * time.Millisecond, CompletionTokens: 16}
 			submitJob := func(now protocol.Time, gateway protocol.Incarnation) (*Job, protocol.WorkerID) {
 				job := newJob(assuredTenant, now)
@@ -50,7 +50,7 @@ func TestUnreachableWorkerIsTriedOnceConformingJobsFillTheOthers(t *testing.T) {
 				return job, s.Submit(now, job).Placement.Worker
 			}
 			const failedWorker = 1
-			now, failureCount := testEpoch, 0
+			now, failureCount := testStart, 0
 			for failureCount < 6 {
 				now = now.Add(10 * time.Millisecond)
 				s.Tick(now)
@@ -86,14 +86,14 @@ func TestUndeliveredJobAvoidsTheAddress(t *testing.T) {
 		setup.workers, setup.workersPerAddress, setup.tenants = workerCount, workerCount/2, []tenantSpec{{floorRPS: 100}}
 		for gateway := range protocol.Incarnation(50) {
 			s := New(Config{Seed: uint64(gateway)})
-			s.SetCatalog(testEpoch, setup.buildCatalog())
-			job := newJob(assuredTenant, testEpoch)
+			s.SetCatalog(testStart, setup.buildCatalog())
+			job := newJob(assuredTenant, testStart)
 			job.Gateway = gateway + 1
-			s.Submit(testEpoch, job)
+			s.Submit(testStart, job)
 			failed := job.worker
-			s.Unassign(testEpoch, job, true)
-			s.Enqueue(testEpoch, job)
-			next, _ := s.Next(testEpoch)
+			s.Unassign(testStart, job, true)
+			s.Enqueue(testStart, job)
+			next, _ := s.Next(testStart)
 			require.NotNil(t, next)
 			require.NotEqual(t, failed.addressHash, next.worker.addressHash)
 		}

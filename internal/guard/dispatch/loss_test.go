@@ -21,24 +21,24 @@ func assertExpiryAt(t *testing.T, s *Scheduler, job *Job, expected protocol.Time
 
 func TestJobOfAPausedGatewayWaitsUntilQueueTimeout(t *testing.T) {
 	s := newTestScheduler(0)
-	job := newJob(assuredTenant, testEpoch)
-	s.Submit(testEpoch, job)
-	s.Withdraw(testEpoch, job)
-	s.Enqueue(testEpoch.Add(maxQueueTimeAfterLoss/2), job)
-	assertExpiryAt(t, s, job, testEpoch.Add(catalog.DefaultSettings.QueueTimeout))
+	job := newJob(assuredTenant, testStart)
+	s.Submit(testStart, job)
+	s.Withdraw(testStart, job)
+	s.Enqueue(testStart.Add(maxQueueTimeAfterLoss/2), job)
+	assertExpiryAt(t, s, job, testStart.Add(catalog.DefaultSettings.QueueTimeout))
 }
 
 func TestUnassignedJobExpiresEarlyOnlyIfItsWorkerDied(t *testing.T) {
 	for liveness, expected := range map[catalog.Liveness]protocol.Time{
-		catalog.Live:    testEpoch.Add(catalog.DefaultSettings.QueueTimeout),
-		catalog.Expired: testEpoch.Add(maxQueueTimeAfterLoss),
+		catalog.Live:    testStart.Add(catalog.DefaultSettings.QueueTimeout),
+		catalog.Expired: testStart.Add(maxQueueTimeAfterLoss),
 	} {
 		for _, suspectWorker := range []bool{false, true} {
 			s := newTestScheduler(1)
-			job := newJob(assuredTenant, testEpoch)
-			id := s.Submit(testEpoch, job).Placement.Worker
-			s.Unassign(testEpoch, job, suspectWorker)
-			s.Enqueue(testEpoch, job)
+			job := newJob(assuredTenant, testStart)
+			id := s.Submit(testStart, job).Placement.Worker
+			s.Unassign(testStart, job, suspectWorker)
+			s.Enqueue(testStart, job)
 			setLiveness(s, id, liveness)
 			assertExpiryAt(t, s, job, expected)
 		}
@@ -52,10 +52,10 @@ func TestWaitOnWorkersEndsAtQueueTimeout(t *testing.T) {
 		current := buildCatalogWithFloor(100)
 		current.Plans[0].Contracts[0].Deadline = deadline
 		s := New(Config{})
-		s.SetCatalog(testEpoch, current)
-		job := newJob(assuredTenant, testEpoch)
+		s.SetCatalog(testStart, current)
+		job := newJob(assuredTenant, testStart)
 		job.Conforming = false
-		now := testEpoch.Add(initialAge)
+		now := testStart.Add(initialAge)
 		for placement := s.Submit(now, job).Placement; placement.Worker != 0; _, placement = s.Next(now) {
 			require.True(t, placement.Preempt)
 			require.Greater(t, placement.MaxWait, placement.PreemptAfter+fastCancel)
@@ -65,15 +65,15 @@ func TestWaitOnWorkersEndsAtQueueTimeout(t *testing.T) {
 		}
 		_, cause := s.NextExpired(now)
 		assert.Equal(t, protocol.CodeTimeout, cause, "initialAge %s", initialAge)
-		assert.LessOrEqual(t, now.Sub(testEpoch), queueTimeout+minWorkerWait+fastCancel, "initialAge %s", initialAge)
+		assert.LessOrEqual(t, now.Sub(testStart), queueTimeout+minWorkerWait+fastCancel, "initialAge %s", initialAge)
 	}
 }
 
 func TestJobWhoseRejectionAnOutageDelayedIsAssignedAgain(t *testing.T) {
 	s := newTestScheduler(8)
-	job := newJob(assuredTenant, testEpoch)
-	s.Submit(testEpoch, job)
-	now := testEpoch.Add(2 * catalog.DefaultSettings.QueueTimeout)
+	job := newJob(assuredTenant, testStart)
+	s.Submit(testStart, job)
+	now := testStart.Add(2 * catalog.DefaultSettings.QueueTimeout)
 	s.Unassign(now, job, false)
 	s.Enqueue(now, job)
 	_, placement := s.Next(now)

@@ -91,13 +91,13 @@ func TestShardsShareOneNonPreemptiveSlot(t *testing.T) {
 	s.tenants = []tenantSpec{{floorRPS: 8}, {floorRPS: 1, shard: 1}, {floorRPS: 1, shard: 2}}
 	for index, tenant := range s.tenants {
 		scheduler := New(Config{Shard: tenant.shard})
-		scheduler.SetCatalog(testEpoch, s.buildCatalog())
-		job := newJob(assuredTenant, testEpoch)
+		scheduler.SetCatalog(testStart, s.buildCatalog())
+		job := newJob(assuredTenant, testStart)
 		job.Features.Tenant = protocol.TenantID(index + 1)
-		require.NotZero(t, scheduler.Submit(testEpoch, job).Placement.Worker)
-		scheduler.Unassign(testEpoch, job, false)
-		scheduler.Enqueue(testEpoch, job)
-		assert.Len(t, drainJobs(scheduler, testEpoch), 1, "shard %d after a rejection", tenant.shard)
+		require.NotZero(t, scheduler.Submit(testStart, job).Placement.Worker)
+		scheduler.Unassign(testStart, job, false)
+		scheduler.Enqueue(testStart, job)
+		assert.Len(t, drainJobs(scheduler, testStart), 1, "shard %d after a rejection", tenant.shard)
 	}
 }
 

@@ -18,34 +18,34 @@ func newPrefillScheduler(workerCount int) *Scheduler {
 		entry.PrefillTokenTime = time.Millisecond
 		change.Workers = append(change.Workers, entry)
 	}
-	applyChange(s, testEpoch, change)
+	applyChange(s, testStart, change)
 	return s
 }
 
 func newLongPromptJob() *Job {
-	job := newJob(bestEffortTenant, testEpoch)
+	job := newJob(bestEffortTenant, testStart)
 	job.Features.Size.PromptTokens = 76
 	return job
 }
 
 func TestUncancellablePromptIsRefusedWithoutASpareWorker(t *testing.T) {
 	s := newPrefillScheduler(3)
-	assert.False(t, s.Submit(testEpoch, newLongPromptJob()).Admitted)
-	assert.NotZero(t, s.Submit(testEpoch, newJob(bestEffortTenant, testEpoch)).Placement.Worker)
+	assert.False(t, s.Submit(testStart, newLongPromptJob()).Admitted)
+	assert.NotZero(t, s.Submit(testStart, newJob(bestEffortTenant, testStart)).Placement.Worker)
 	assert.Contains(t, GetLending(s.inventory.catalog)[0].Explain(), "best-effort prompts of over 75 tokens are refused")
 }
 
 func TestUncancellablePromptPinsAWorkerBeyondTheReserve(t *testing.T) {
 	s := newPrefillScheduler(4)
 	assert.Empty(t, GetLending(s.inventory.catalog)[0].Explain())
-	pinned := s.Submit(testEpoch, newLongPromptJob()).Placement
+	pinned := s.Submit(testStart, newLongPromptJob()).Placement
 	require.True(t, pinned.IsExclusive)
-	assert.Zero(t, s.Submit(testEpoch, newLongPromptJob()).Placement.Worker, "the other workers are the reserve")
+	assert.Zero(t, s.Submit(testStart, newLongPromptJob()).Placement.Worker, "the other workers are the reserve")
 	for range 3 * testSlots {
-		s.Submit(testEpoch, newJob(bestEffortTenant, testEpoch))
+		s.Submit(testStart, newJob(bestEffortTenant, testStart))
 	}
 	for range 3 * testSlots {
-		worker := s.Submit(testEpoch, newJob(assuredTenant, testEpoch)).Placement.Worker
+		worker := s.Submit(testStart, newJob(assuredTenant, testStart)).Placement.Worker
 		assert.NotZero(t, worker)
 		assert.NotEqual(t, pinned.Worker, worker)
 	}
@@ -53,17 +53,17 @@ func TestUncancellablePromptPinsAWorkerBeyondTheReserve(t *testing.T) {
 
 func TestMultibyteTextCountsTowardThePromptLimit(t *testing.T) {
 	for multibyteTokens, isAdmitted := range map[uint32]bool{50: true, 51: false} {
-		job := newJob(bestEffortTenant, testEpoch)
+		job := newJob(bestEffortTenant, testStart)
 		job.Features.Size.PromptTokens, job.Features.Size.MultibyteTokens = 25, multibyteTokens
-		assert.Equal(t, isAdmitted, newPrefillScheduler(3).Submit(testEpoch, job).Admitted, multibyteTokens)
+		assert.Equal(t, isAdmitted, newPrefillScheduler(3).Submit(testStart, job).Admitted, multibyteTokens)
 	}
 }
 
 func TestPromptLimitAppliesToEachEmbeddingInput(t *testing.T) {
 	for inputTokens, isAdmitted := range map[uint32]bool{75: true, 76: false} {
-		job := newJob(bestEffortTenant, testEpoch)
+		job := newJob(bestEffortTenant, testStart)
 		job.Features.Size.PromptTokens, job.Features.Size.MaxTokens, job.MaxInputTokens = 1000, 0, inputTokens
-		assert.Equal(t, isAdmitted, newPrefillScheduler(3).Submit(testEpoch, job).Admitted, inputTokens)
+		assert.Equal(t, isAdmitted, newPrefillScheduler(3).Submit(testStart, job).Admitted, inputTokens)
 	}
 }
 
@@ -71,14 +71,14 @@ func newNonPreemptiveScheduler() *Scheduler {
 	setup := newScenario(neverCancels, shortCommit)
 	setup.workers, setup.tenants = 1, []tenantSpec{{floorRPS: 100}, {}}
 	s := New(Config{})
-	s.SetCatalog(testEpoch, setup.buildCatalog())
+	s.SetCatalog(testStart, setup.buildCatalog())
 	return s
 }
 
 func TestBestEffortEmbeddingIsShortByItsInput(t *testing.T) {
 	s := newNonPreemptiveScheduler()
-	first := newJob(bestEffortTenant, testEpoch)
-	s.prepareJob(testEpoch, first)
+	first := newJob(bestEffortTenant, testStart)
+	s.prepareJob(testStart, first)
 	p := first.flow.pool
 	for range 4 * trainedSampleCount {
 		p.cost.train(8, 0, 0.005/p.cost.predict(8, 0))
@@ -87,10 +87,10 @@ func TestBestEffortEmbeddingIsShortByItsInput(t *testing.T) {
 		promptTokens, inputTokens uint32
 		isShort                   bool
 	}{{8, 8, true}, {8, 0, false}, {100_000, 8, false}} {
-		job := newJob(bestEffortTenant, testEpoch)
+		job := newJob(bestEffortTenant, testStart)
 		job.Features.Size.PromptTokens, job.Features.Size.MaxTokens = test.promptTokens, 0
 		job.MaxInputTokens, job.flow = test.inputTokens, first.flow
-		p.estimateJob(testEpoch, job)
+		p.estimateJob(testStart, job)
 		assert.Equal(t, test.isShort, job.isShort, test)
 	}
 }
@@ -98,16 +98,16 @@ func TestBestEffortEmbeddingIsShortByItsInput(t *testing.T) {
 // isEmbeddingShort classifies a best-effort request of inputCount one-token inputs, after sampleCount completions of
 // 1,000 tokens in 5 ms.
 func isEmbeddingShort(sampleCount int, inputCount uint32) bool {
-	first := newJob(bestEffortTenant, testEpoch)
-	newNonPreemptiveScheduler().prepareJob(testEpoch, first)
+	first := newJob(bestEffortTenant, testStart)
+	newNonPreemptiveScheduler().prepareJob(testStart, first)
 	p := first.flow.pool
 	for range sampleCount {
 		p.cost.train(1000, 0, 0.005/p.cost.predict(1000, 0))
 	}
-	job := newJob(bestEffortTenant, testEpoch)
+	job := newJob(bestEffortTenant, testStart)
 	job.Features.Size.PromptTokens, job.Features.Size.MaxTokens = inputCount, 0
 	job.MaxInputTokens, job.IsBatch, job.flow = 1, inputCount > 1, first.flow
-	p.estimateJob(testEpoch, job)
+	p.estimateJob(testStart, job)
 	return job.isShort
 }
 

@@ -14,10 +14,10 @@ import (
 // completeJobs runs 200 conforming jobs of 20 ms, through gateways 1 and 2 in turn.
 func completeJobs(s *Scheduler) {
 	for index := range 200 {
-		job := newJob(assuredTenant, testEpoch)
+		job := newJob(assuredTenant, testStart)
 		job.Gateway = protocol.Incarnation(index%2 + 1)
-		s.Submit(testEpoch, job)
-		s.Finish(testEpoch, job, &protocol.Outcome{Execution: 20 * time.Millisecond, CompletionTokens: 16})
+		s.Submit(testStart, job)
+		s.Finish(testStart, job, &protocol.Outcome{Execution: 20 * time.Millisecond, CompletionTokens: 16})
 	}
 }
 
@@ -35,10 +35,10 @@ func TestQueuedJobKeepsItsDeadline(t *testing.T) {
 			}}})
 		}
 		scheduler := New(Config{})
-		scheduler.SetCatalog(testEpoch, current)
-		scheduler.Enqueue(testEpoch, newJob(assuredTenant, testEpoch))
-		scheduler.SetCatalog(testEpoch, next)
-		now := testEpoch.Add(testDeadline / 2)
+		scheduler.SetCatalog(testStart, current)
+		scheduler.Enqueue(testStart, newJob(assuredTenant, testStart))
+		scheduler.SetCatalog(testStart, next)
+		now := testStart.Add(testDeadline / 2)
 		_, cause := scheduler.NextExpired(now)
 		assert.Equal(t, protocol.CodeNone, cause, "isMove %v", isMove)
 		_, placement := scheduler.Next(now)
@@ -52,7 +52,7 @@ func checkPriorityWithDelayedOutcomes(t *testing.T, maxTokens uint32) {
 	s := newTestScheduler(8)
 	completeJobs(s)
 	for index := range time.Duration(40) {
-		job := newJob(assuredTenant, testEpoch.Add(index*10*time.Millisecond))
+		job := newJob(assuredTenant, testStart.Add(index*10*time.Millisecond))
 		job.Features.Size.MaxTokens = maxTokens
 		s.Submit(job.Arrival, job)
 		require.True(t, job.worker != nil && job.isTimely, "job %d has lost its deadline, or has no worker", index)

@@ -15,7 +15,7 @@ import (
 )
 
 func newLongJob(tenant protocol.TenantID) *Job {
-	job := newJob(tenant, testEpoch)
+	job := newJob(tenant, testStart)
 	job.Features.Size.MaxTokens = 16000
 	return job
 }
@@ -35,13 +35,13 @@ func TestLearnerCannotChooseWhereTheReserveIs(t *testing.T) {
 				current.GetWorker(protocol.WorkerID(index + 1)).CapacityRPS = capacity
 			}
 			scheduler := New(Config{})
-			scheduler.SetCatalog(testEpoch, current)
+			scheduler.SetCatalog(testStart, current)
 			workers := scheduler.inventory.workers
 			for range s.workers * s.slots {
 				first := slices.IndexFunc(workers, func(w *worker) bool { return w.assigned < w.slots })
 				job := newLongJob(bestEffortTenant)
 				job.Proposal = protocol.Proposal{Present: true, Admit: true, Workers: [3]protocol.WorkerID{workers[first].id}}
-				scheduler.Submit(testEpoch, job)
+				scheduler.Submit(testStart, job)
 			}
 			var freeRPS []float64
 			for _, w := range workers {
@@ -95,7 +95,7 @@ func TestLossOfWorkersTakesOnlyTheirPartOfTheReserve(t *testing.T) {
 	setup := newScenario(neverCancels, shortCommit)
 	setup.workers, setup.slots, setup.tenants = 64, 16, []tenantSpec{{floorRPS: 1250}}
 	s := New(Config{})
-	s.SetCatalog(testEpoch, setup.buildCatalog())
+	s.SetCatalog(testStart, setup.buildCatalog())
 	var reservedSlots []float64
 	for _, w := range s.inventory.workers {
 		reservedSlots = append(reservedSlots, float64(w.slots-w.unreserved))
@@ -138,27 +138,27 @@ func TestShorterDeadlineOfAnotherContractKeepsPreemption(t *testing.T) {
 	applyContracts := func() {
 		current := s.buildCatalog()
 		current.Plans[0].Contracts[0].Deadline = time.Second
-		scheduler.SetCatalog(testEpoch, current)
+		scheduler.SetCatalog(testStart, current)
 	}
 	applyContracts()
 	for index := range s.workers * s.slots {
 		id := protocol.WorkerID(index%s.workers + 1)
-		scheduler.Restore(testEpoch, newLongJob(bestEffortTenant), id, protocol.PriorityBestEffort)
+		scheduler.Restore(testStart, newLongJob(bestEffortTenant), id, protocol.PriorityBestEffort)
 	}
 	s.addTenants(1, tenantSpec{floorRPS: 1})
 	applyContracts()
 	for index := range 8 { // the slot share
-		assert.True(t, scheduler.Submit(testEpoch, newJob(assuredTenant, testEpoch)).Placement.Preempt, "job %d", index)
+		assert.True(t, scheduler.Submit(testStart, newJob(assuredTenant, testStart)).Placement.Preempt, "job %d", index)
 	}
 }
 
 func TestRejectedJobFailsAtQueueTimeout(t *testing.T) {
 	s := newTestScheduler(4)
-	job := newJob(assuredTenant, testEpoch)
-	s.Submit(testEpoch, job)
-	now := testEpoch
+	job := newJob(assuredTenant, testStart)
+	s.Submit(testStart, job)
+	now := testStart
 	for job.worker != nil {
-		require.LessOrEqual(t, now.Sub(testEpoch), catalog.DefaultSettings.QueueTimeout)
+		require.LessOrEqual(t, now.Sub(testStart), catalog.DefaultSettings.QueueTimeout)
 		now = now.Add(time.Second)
 		s.Unassign(now, job, false)
 		s.Enqueue(now, job)
@@ -175,13 +175,13 @@ func TestRejectedJobOfSeveralSequencesRunsOnAnIdlePool(t *testing.T) {
 	spec.tenants = []tenantSpec{{floorRPS: 60}, {shard: 1}}
 	for sequences := uint32(2); sequences <= 12; sequences++ {
 		s := New(Config{})
-		s.SetCatalog(testEpoch, spec.buildCatalog())
-		job := newJob(assuredTenant, testEpoch)
+		s.SetCatalog(testStart, spec.buildCatalog())
+		job := newJob(assuredTenant, testStart)
 		job.Features.Size.Sequences = sequences
-		require.NotZero(t, s.Submit(testEpoch, job).Placement.Worker, "n=%d", sequences)
-		s.Unassign(testEpoch, job, false)
-		s.Enqueue(testEpoch, job)
-		assert.Len(t, drainJobs(s, testEpoch), 1, "n=%d", sequences)
+		require.NotZero(t, s.Submit(testStart, job).Placement.Worker, "n=%d", sequences)
+		s.Unassign(testStart, job, false)
+		s.Enqueue(testStart, job)
+		assert.Len(t, drainJobs(s, testStart), 1, "n=%d", sequences)
 	}
 }
 

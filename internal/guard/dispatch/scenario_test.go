@@ -17,7 +17,7 @@ import (
 
 const (
 	testModel                  = virtualcluster.Model
-	testEpoch                  = virtualcluster.StartTime
+	testStart                  = virtualcluster.StartTime
 	testDeadline               = 300 * time.Millisecond
 	neverCancels time.Duration = -1
 	// Each worker declares 80 ms for a request; the simulator needs about 72 ms for 16 tokens.

@@ -24,7 +24,7 @@ func newTestScheduler(workerCount int) *Scheduler {
 	s := newScenario(fastCancel, shortCommit)
 	s.workers, s.tenants = workerCount, []tenantSpec{{floorRPS: 100}, {}}
 	scheduler := New(Config{})
-	scheduler.SetCatalog(testEpoch, s.buildCatalog())
+	scheduler.SetCatalog(testStart, s.buildCatalog())
 	return scheduler
 }
 
@@ -44,7 +44,7 @@ func applyChange(s *Scheduler, now protocol.Time, change catalog.Change) {
 func setLiveness(s *Scheduler, id protocol.WorkerID, liveness catalog.Liveness) {
 	entry := *s.inventory.catalog.GetWorker(id)
 	entry.Liveness = liveness
-	applyChange(s, testEpoch, catalog.Change{Workers: []catalog.Worker{entry}})
+	applyChange(s, testStart, catalog.Change{Workers: []catalog.Worker{entry}})
 }
 
 func drainJobs(s *Scheduler, now protocol.Time) (jobs []*Job) {
@@ -56,34 +56,34 @@ func drainJobs(s *Scheduler, now protocol.Time) (jobs []*Job) {
 
 func TestQueueOrder(t *testing.T) {
 	s := newTestScheduler(1)
-	bestEffort, borrowed := newJob(bestEffortTenant, testEpoch-4), newJob(assuredTenant, testEpoch-3)
-	early := newJob(assuredTenant, testEpoch-2)
-	late := newJob(assuredTenant, testEpoch-1)
-	withdrawn := newJob(assuredTenant, testEpoch-5)
+	bestEffort, borrowed := newJob(bestEffortTenant, testStart-4), newJob(assuredTenant, testStart-3)
+	early := newJob(assuredTenant, testStart-2)
+	late := newJob(assuredTenant, testStart-1)
+	withdrawn := newJob(assuredTenant, testStart-5)
 	borrowed.Conforming = false
 	for _, job := range []*Job{bestEffort, late, borrowed, withdrawn, early} {
-		s.Enqueue(testEpoch, job)
+		s.Enqueue(testStart, job)
 	}
-	s.Withdraw(testEpoch, withdrawn)
-	s.Withdraw(testEpoch, withdrawn)
-	assert.Equal(t, []*Job{early, late, borrowed, bestEffort}, drainJobs(s, testEpoch))
+	s.Withdraw(testStart, withdrawn)
+	s.Withdraw(testStart, withdrawn)
+	assert.Equal(t, []*Job{early, late, borrowed, bestEffort}, drainJobs(s, testStart))
 }
 
 func TestQueuedJobsFailAtQueueTimeoutOrInShortfall(t *testing.T) {
 	s := newTestScheduler(0)
-	assured, bestEffort := newJob(assuredTenant, testEpoch), newJob(bestEffortTenant, testEpoch)
-	assert.Equal(t, SubmitResult{Admitted: true}, s.Submit(testEpoch, assured))
-	assert.False(t, s.Submit(testEpoch, bestEffort).Admitted, "no worker serves the model")
-	s.Enqueue(testEpoch, bestEffort)
-	timeout := testEpoch.Add(catalog.DefaultSettings.QueueTimeout)
+	assured, bestEffort := newJob(assuredTenant, testStart), newJob(bestEffortTenant, testStart)
+	assert.Equal(t, SubmitResult{Admitted: true}, s.Submit(testStart, assured))
+	assert.False(t, s.Submit(testStart, bestEffort).Admitted, "no worker serves the model")
+	s.Enqueue(testStart, bestEffort)
+	timeout := testStart.Add(catalog.DefaultSettings.QueueTimeout)
 	job, _ := s.NextExpired(timeout - 1)
 	assert.Nil(t, job)
 
-	applyChange(s, testEpoch, catalog.Change{Models: []catalog.Model{{ID: testModel, FloorSumRPS: 100}}})
-	job, cause := s.NextExpired(testEpoch)
+	applyChange(s, testStart, catalog.Change{Models: []catalog.Model{{ID: testModel, FloorSumRPS: 100}}})
+	job, cause := s.NextExpired(testStart)
 	assert.Same(t, bestEffort, job)
 	assert.Equal(t, protocol.CodeCapacityShortfall, cause)
-	job, _ = s.NextExpired(testEpoch)
+	job, _ = s.NextExpired(testStart)
 	assert.Nil(t, job)
 	job, cause = s.NextExpired(timeout)
 	assert.Same(t, assured, job)
@@ -107,13 +107,13 @@ func TestProposalChecks(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newTestScheduler(4)
 			for range testSlots {
-				s.Restore(testEpoch, newJob(bestEffortTenant, testEpoch), full, protocol.PriorityBestEffort)
+				s.Restore(testStart, newJob(bestEffortTenant, testStart), full, protocol.PriorityBestEffort)
 			}
-			s.SuspectWorker(testEpoch, unreachable, 0)
+			s.SuspectWorker(testStart, unreachable, 0)
 			setLiveness(s, expired, catalog.Expired)
-			job := newJob(bestEffortTenant, testEpoch)
+			job := newJob(bestEffortTenant, testStart)
 			job.Proposal = protocol.Proposal{Present: true, Admit: test.admit, Workers: test.workers}
-			submitted := s.Submit(testEpoch, job)
+			submitted := s.Submit(testStart, job)
 			assert.True(t, submitted.Admitted)
 			assert.Equal(t, test.expected, submitted.Override)
 			assert.EqualValues(t, healthy, submitted.Placement.Worker)
@@ -124,9 +124,9 @@ func TestProposalChecks(t *testing.T) {
 func TestLearnerMayRefuseOnlyTenantsAboveTheirFairShare(t *testing.T) {
 	s := newTestScheduler(1)
 	submit := func(tenant protocol.TenantID, admit bool) SubmitResult {
-		job := newJob(tenant, testEpoch)
+		job := newJob(tenant, testStart)
 		job.Proposal = protocol.Proposal{Present: true, Admit: admit}
-		return s.Submit(testEpoch, job)
+		return s.Submit(testStart, job)
 	}
 	for range testSlots + 3 { // the slots, the worker's queue and one queued job
 		submit(bestEffortTenant, true)
@@ -144,29 +144,29 @@ func TestSilentWorkersAreTheLastResort(t *testing.T) {
 	s := newTestScheduler(2)
 	setLiveness(s, 1, catalog.Silent)
 	for range 4 {
-		assert.EqualValues(t, 2, s.Submit(testEpoch, newJob(assuredTenant, testEpoch)).Placement.Worker)
+		assert.EqualValues(t, 2, s.Submit(testStart, newJob(assuredTenant, testStart)).Placement.Worker)
 	}
 	setLiveness(s, 2, catalog.Expired)
-	assert.EqualValues(t, 1, s.Submit(testEpoch, newJob(assuredTenant, testEpoch)).Placement.Worker)
+	assert.EqualValues(t, 1, s.Submit(testStart, newJob(assuredTenant, testStart)).Placement.Worker)
 }
 
 func TestFeedAndDemand(t *testing.T) {
 	s := newTestScheduler(1)
-	first, second := newJob(bestEffortTenant, testEpoch), newJob(bestEffortTenant, testEpoch)
-	s.Submit(testEpoch, first)
-	s.Submit(testEpoch, second)
+	first, second := newJob(bestEffortTenant, testStart), newJob(bestEffortTenant, testStart)
+	s.Submit(testStart, first)
+	s.Submit(testStart, second)
 	outcome := protocol.Outcome{Execution: time.Second}
-	s.Finish(testEpoch, first, &outcome)
+	s.Finish(testStart, first, &outcome)
 	assert.Equal(t, protocol.Feed{
 		Workers: []protocol.WorkerLoad{
 			{Worker: 1, Model: testModel, Slots: testSlots, CapacityRPS: testCapacityRPS, Assigned: 1},
 		},
 		Starts: []protocol.JobStart{{Worker: 1, Assigned: 1}, {Worker: 1, Assigned: 2}},
 		Ends:   []protocol.JobEnd{{Worker: 1, Assigned: 1, AssignedAtStart: 1, Features: first.Features, Outcome: outcome}},
-	}, s.TakeFeed(testEpoch))
-	next := s.TakeFeed(testEpoch)
+	}, s.TakeFeed(testStart))
+	next := s.TakeFeed(testStart)
 	assert.Zero(t, len(next.Starts)+len(next.Ends)+len(next.Workers))
-	s.Submit(testEpoch, newJob(bestEffortTenant, testEpoch))
+	s.Submit(testStart, newJob(bestEffortTenant, testStart))
 	demand := s.GetDemand()
 	require.Len(t, demand, 1)
 	assert.Equal(
@@ -191,7 +191,7 @@ func getAllottedSlots(workerCount int, weights []uint32, earlierWeights ...[]uin
 	}
 	for shard := range weights {
 		scheduler := New(Config{Shard: protocol.ShardID(shard)})
-		scheduler.SetCatalog(testEpoch, current)
+		scheduler.SetCatalog(testStart, current)
 		slots := make([]int32, workerCount)
 		for index, w := range scheduler.inventory.workers {
 			slots[index] = w.slots
@@ -301,7 +301,7 @@ func TestRandomOperationsKeepCountsConsistent(t *testing.T) {
 	for seed := range uint64(20) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		s := newTestScheduler(3)
-		now := testEpoch
+		now := testStart
 		jobs, lastWorker := make([]*Job, 80), protocol.WorkerID(3)
 		for index := range jobs {
 			jobs[index] = &Job{}
@@ -399,14 +399,14 @@ func TestHeapMatchesSorting(t *testing.T) {
 
 func TestJobThatArrivesAfterItsDeadlineYields(t *testing.T) {
 	s := newTestScheduler(1)
-	assert.Zero(t, s.Submit(testEpoch, newJob(assuredTenant, testEpoch.Add(-2*time.Second))).Placement.Deadline)
-	assert.Equal(t, testDeadline, s.Submit(testEpoch, newJob(assuredTenant, testEpoch)).Placement.Deadline)
+	assert.Zero(t, s.Submit(testStart, newJob(assuredTenant, testStart.Add(-2*time.Second))).Placement.Deadline)
+	assert.Equal(t, testDeadline, s.Submit(testStart, newJob(assuredTenant, testStart)).Placement.Deadline)
 }
 
 func TestJobThatLostItsGatewayLeavesTheQueueEarly(t *testing.T) {
 	s := newTestScheduler(0)
-	job, lostAt := newJob(assuredTenant, testEpoch), testEpoch.Add(time.Second)
-	s.Submit(testEpoch, job)
+	job, lostAt := newJob(assuredTenant, testStart), testStart.Add(time.Second)
+	s.Submit(testStart, job)
 	s.Withdraw(lostAt, job)
 	job.Gateway++ // A retry on another gateway takes it over.
 	s.Enqueue(lostAt.Add(time.Second), job)
@@ -419,19 +419,19 @@ func TestJobThatLostItsGatewayLeavesTheQueueEarly(t *testing.T) {
 
 func TestLagOfAGatewaysClockDoesNotMakeAJobLate(t *testing.T) {
 	s := newTestScheduler(1)
-	job := newJob(assuredTenant, testEpoch.Add(-70*time.Millisecond))
-	s.prepareJob(testEpoch, job)
+	job := newJob(assuredTenant, testStart.Add(-70*time.Millisecond))
+	s.prepareJob(testStart, job)
 	job.flow.deadline = 0.04
-	assert.NotZero(t, s.Submit(testEpoch, job).Placement.Deadline)
+	assert.NotZero(t, s.Submit(testStart, job).Placement.Deadline)
 }
 
 func TestJobIsRejectedAsSlowAtMostOnce(t *testing.T) {
 	s := newTestScheduler(4)
-	job := newJob(assuredTenant, testEpoch)
-	require.True(t, s.Submit(testEpoch, job).Placement.RejectEarly)
-	s.Unassign(testEpoch, job, false)
-	s.Enqueue(testEpoch, job)
-	next, placement := s.Next(testEpoch)
+	job := newJob(assuredTenant, testStart)
+	require.True(t, s.Submit(testStart, job).Placement.RejectEarly)
+	s.Unassign(testStart, job, false)
+	s.Enqueue(testStart, job)
+	next, placement := s.Next(testStart)
 	require.Same(t, job, next)
 	assert.False(t, placement.RejectEarly)
 }

@@ -78,9 +78,9 @@ func TestSequencesCountTowardTheSlotShare(t *testing.T) {
 func checkSequencesAgainstTheSlotShare(t *testing.T, s *Scheduler) {
 	t.Helper()
 	for index := range 4 {
-		job := newJob(assuredTenant, testEpoch)
+		job := newJob(assuredTenant, testStart)
 		job.Features.Size = protocol.RequestSize{MaxTokens: 4 * 2 * untrainedLongTokens, Sequences: 4}
-		submitted := s.Submit(testEpoch, job)
+		submitted := s.Submit(testStart, job)
 		assert.False(t, submitted.OutsideShare, "request %d: only a prediction makes it long", index)
 		assert.Equal(t, index >= 3, job.isBurst, "request %d", index)
 	}
@@ -140,8 +140,8 @@ func TestJobsThatStartWithinOneDeadlineLeaveTheReservedSlots(t *testing.T) {
 	setup.workers, setup.slots = 4, 16
 	setup.tenants = []tenantSpec{{floorRPS: 300}, {floorRPS: 170}} // The shares are 24 and 13.6 slots.
 	s := New(Config{})
-	s.SetCatalog(testEpoch, setup.buildCatalog())
-	assert.Equal(t, 24, len(submitJobsWithMaxTokens(s, testEpoch, 24, 0)))
+	s.SetCatalog(testStart, setup.buildCatalog())
+	assert.Equal(t, 24, len(submitJobsWithMaxTokens(s, testStart, 24, 0)))
 	w := s.inventory.pools[0].wideWorker
 	assert.GreaterOrEqual(t, int(w.slots-w.assigned), 14)
 }
@@ -162,7 +162,7 @@ func submitJobsBesideReservedWorker(t *testing.T, capacityRPS uint32) *worker {
 			}
 		}
 		s := New(Config{})
-		s.SetCatalog(testEpoch, virtualcluster.BuildCatalog("sim", 1, workers, []virtualcluster.Tenant{
+		s.SetCatalog(testStart, virtualcluster.BuildCatalog("sim", 1, workers, []virtualcluster.Tenant{
 			{Name: "active", FloorRPS: 400, Deadline: testDeadline}, {Name: "idle", FloorRPS: 250, Deadline: testDeadline},
 		}))
 		return s
@@ -171,7 +171,7 @@ func submitJobsBesideReservedWorker(t *testing.T, capacityRPS uint32) *worker {
 	s := newScheduler(reservedID)
 	w := s.inventory.pools[0].wideWorker
 	require.Equal(t, capacityRPS, w.capacityRPS)
-	require.Equal(t, 16, len(submitJobsWithMaxTokens(s, testEpoch, 16, 0)))
+	require.Equal(t, 16, len(submitJobsWithMaxTokens(s, testStart, 16, 0)))
 	return w
 }
 

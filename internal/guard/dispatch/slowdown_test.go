@@ -49,7 +49,7 @@ func runSlowdownOnsets(firstSeed, runCount uint64, shardCount int, hideUnaryToke
 		if hasFailed {
 			sum.failedRunCount++
 		}
-		sum.classifyLosses(c, testEpoch.Add(onset), slowCount)
+		sum.classifyLosses(c, testStart.Add(onset), slowCount)
 	}
 	return sum
 }

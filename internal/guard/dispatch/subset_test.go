@@ -113,7 +113,7 @@ func newLargeScheduler(workerCount int) *Scheduler {
 	s.workers = workerCount
 	s.addTenants(1, tenantSpec{})
 	scheduler := New(Config{})
-	scheduler.SetCatalog(testEpoch, s.buildCatalog())
+	scheduler.SetCatalog(testStart, s.buildCatalog())
 	return scheduler
 }
 
@@ -122,7 +122,7 @@ func TestProposalsKeepToSubset(t *testing.T) {
 	scheduler := newLargeScheduler(workerCount)
 	used, overrides := map[protocol.WorkerID]bool{}, map[protocol.Override]int{}
 	for id := range protocol.WorkerID(workerCount) {
-		submitted := placeJob(scheduler, testEpoch, 1, id+1)
+		submitted := placeJob(scheduler, testStart, 1, id+1)
 		used[submitted.Placement.Worker] = true
 		overrides[submitted.Override]++
 	}
@@ -139,7 +139,7 @@ func TestProposalsKeepToSubset(t *testing.T) {
 
 func TestProbeLeavesSubsetOnlyWhenOverdue(t *testing.T) {
 	scheduler := newLargeScheduler(1000)
-	placeJob(scheduler, testEpoch, 1, 0)
+	placeJob(scheduler, testStart, 1, 0)
 	p := scheduler.inventory.pools[0]
 	start := scaleHash(p.subsets[1].hashes[0], len(p.workers))
 	inside, outside := p.workers[start], p.workers[start-1]
@@ -147,7 +147,7 @@ func TestProbeLeavesSubsetOnlyWhenOverdue(t *testing.T) {
 		elapsed  time.Duration
 		expected []*worker
 	}{{0, nil}, {minTrialInterval, []*worker{inside}}, {(assuredTrialFactor + 1) * minTrialInterval, []*worker{inside, outside}}} {
-		now := testEpoch.Add(step.elapsed)
+		now := testStart.Add(step.elapsed)
 		var probed []*worker
 		for _, w := range []*worker{inside, outside} {
 			w.markUnreachable(now)
@@ -168,7 +168,7 @@ func TestSubsetLengthFollowsGatewayShare(t *testing.T) {
 	const workerCount, gatewayCount = 1000, 90
 	scheduler := newLargeScheduler(workerCount)
 	for index := range 100 * 100 {
-		placeJob(scheduler, testEpoch, protocol.Incarnation(min(index%100, gatewayCount)), 0)
+		placeJob(scheduler, testStart, protocol.Incarnation(min(index%100, gatewayCount)), 0)
 	}
 	p := scheduler.inventory.pools[0]
 	p.resizeSubsets()
@@ -213,17 +213,17 @@ func TestProposalOnAnAddressOfTheSubsetIsFollowed(t *testing.T) {
 	s.workers, s.workersPerAddress = 2000, 250
 	s.addTenants(1, tenantSpec{})
 	scheduler := New(Config{})
-	scheduler.SetCatalog(testEpoch, s.buildCatalog())
+	scheduler.SetCatalog(testStart, s.buildCatalog())
 	followedCount, addresses := 0, map[int]bool{}
 	for id := range protocol.WorkerID(s.workers) {
-		job := &Job{Gateway: 1, Arrival: testEpoch, Features: protocol.Features{Tenant: 1, Model: testModel},
+		job := &Job{Gateway: 1, Arrival: testStart, Features: protocol.Features{Tenant: 1, Model: testModel},
 			Proposal: protocol.Proposal{Present: true, Admit: true, Workers: [3]protocol.WorkerID{id + 1}}}
-		submitted := scheduler.Submit(testEpoch, job)
+		submitted := scheduler.Submit(testStart, job)
 		addresses[int(submitted.Placement.Worker-1)/s.workersPerAddress] = true
 		if submitted.Override == protocol.OverrideNone {
 			followedCount++
 		}
-		scheduler.Finish(testEpoch, job, &protocol.Outcome{Cause: protocol.CodeCancelled})
+		scheduler.Finish(testStart, job, &protocol.Outcome{Cause: protocol.CodeCancelled})
 	}
 	assert.LessOrEqual(t, len(addresses), 4)
 	assert.Equal(t, len(addresses)*s.workersPerAddress, followedCount)

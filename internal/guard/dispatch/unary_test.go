@@ -51,10 +51,10 @@ func TestNewLeaderLendsTheReserveToAShortUnaryJob(t *testing.T) {
 	s.tenants = []tenantSpec{{floorRPS: uint32(s.getCapacityRPS())}, {}}
 	for maxTokens, isAdmitted := range map[uint32]bool{0: false, 4: true, 400: false} {
 		scheduler := New(Config{})
-		scheduler.SetCatalog(testEpoch, s.buildCatalog())
-		job := newJob(bestEffortTenant, testEpoch)
+		scheduler.SetCatalog(testStart, s.buildCatalog())
+		job := newJob(bestEffortTenant, testStart)
 		job.Features.Size.MaxTokens = maxTokens
-		assert.Equal(t, isAdmitted, scheduler.Submit(testEpoch, job).Admitted, "max_tokens %d", maxTokens)
+		assert.Equal(t, isAdmitted, scheduler.Submit(testStart, job).Admitted, "max_tokens %d", maxTokens)
 	}
 }
 
@@ -64,22 +64,22 @@ func TestWideUnaryJobGetsItsSlotShareOfAnIdleWorker(t *testing.T) {
 	s.workers, s.slots, s.unaryTokenTime = 1, 4, 5*time.Millisecond
 	s.tenants = []tenantSpec{{floorRPS: 30}, {floorRPS: 15}}
 	scheduler := New(Config{})
-	scheduler.SetCatalog(testEpoch, s.buildCatalog())
+	scheduler.SetCatalog(testStart, s.buildCatalog())
 	newWideJob := func() *Job {
-		job := newJob(assuredTenant, testEpoch)
+		job := newJob(assuredTenant, testStart)
 		job.Conforming, job.Features.Size = false, protocol.RequestSize{MaxTokens: 4000, Sequences: 40}
 		return job
 	}
-	assert.EqualValues(t, 3, scheduler.Submit(testEpoch, newWideJob()).Placement.MaxSlots)
+	assert.EqualValues(t, 3, scheduler.Submit(testStart, newWideJob()).Placement.MaxSlots)
 	require.Zero(
 		t,
-		scheduler.Submit(testEpoch, newWideJob()).Placement.Worker,
+		scheduler.Submit(testStart, newWideJob()).Placement.Worker,
 		"the first job holds the whole concurrency",
 	)
 
 	successor := New(Config{})
-	successor.SetCatalog(testEpoch, s.buildCatalog())
-	assert.EqualValues(t, 3, successor.Restore(testEpoch, newWideJob(), 1, protocol.PriorityConforming).MaxSlots)
+	successor.SetCatalog(testStart, s.buildCatalog())
+	assert.EqualValues(t, 3, successor.Restore(testStart, newWideJob(), 1, protocol.PriorityConforming).MaxSlots)
 }
 
 // newWideUnaryScenario has a second contract whose 10 requests each have a sequence for every slot. With two shards,

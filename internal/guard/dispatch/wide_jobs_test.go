@@ -72,10 +72,10 @@ func TestFirstWideJobIsOnTimeWithSeveralShards(t *testing.T) {
 func TestLendingCountsTheSlotsReservedForAWideJob(t *testing.T) {
 	current := newWideJobScenario(4, 1, 0).buildCatalog()
 	s := New(Config{})
-	s.SetCatalog(testEpoch, current)
+	s.SetCatalog(testStart, current)
 	lending := GetLending(current)[0]
 	for range lending.Slots {
-		s.Submit(testEpoch, newLongJob(3))
+		s.Submit(testStart, newLongJob(3))
 	}
 	assert.EqualValues(t, s.inventory.pools[0].counts[rankBestEffort], lending.Slots-lending.ReservedSlots)
 }

@@ -11,8 +11,8 @@ func (s *Server[C]) GetGroupEpoch(group uint32) protocol.ClusterEpoch {
 	return 0
 }
 
-// GetLatestEpoch returns the highest result of GetGroupEpoch.
-func (s *Server[C]) GetLatestEpoch() (epoch protocol.ClusterEpoch) {
+// GetLatestStart returns the highest result of GetGroupEpoch.
+func (s *Server[C]) GetLatestStart() (epoch protocol.ClusterEpoch) {
 	for _, leader := range *s.leaders.Load() {
 		epoch = max(epoch, protocol.GetTermEpoch(leader.Term))
 	}
