@@ -74,3 +74,60 @@ The gateway encrypted each block on a new goroutine, and its output buffer grew 
 Alternated on a shared machine, for a prompt of 1 MB: 4,870, 5,310, 4,960 and 5,200 µs before; 4,620 and 4,730 without the single buffer; 4,490 and 4,640 with it. Two nginx hops took 1,400.
 
 Of what remains, the kernel is 41% and AES-GCM 13%. Sending blocks by reference would save 2%, and was not built: a cancelled request's pooled body could be reused before its flush.
+
+## Level with nginx that encrypts between its hops
+
+The proxies had no TLS between their hops, so `bin/relay` now also has `nginx-tls`, with Floorguard's cipher. The only prompt was one word repeated, and the only client plaintext HTTP/1.1. **Those hid the worst gaps:** real
+prompts have escape sequences or are not ASCII, real clients have TLS, and the OpenAI SDKs ask for embeddings in base64. All figures are CPU µs on 4 cores of a shared machine, where one binary varies by 30% between runs.
+
+**Each pass over the bytes,** from one `perf` profile of gateway plus worker for each column. The response's are after the result cache had filled; in the 2 s before that, page faults were 45% of the worker's time.
+
+| | Prompt of 1 MB, before | Response of 10 MB, before | Response, after | Roofline: prompt; response |
+|---|---|---|---|---|
+| Socket calls, without their wake-ups | 870 | 15,400 | 6,400 | 870; 6,400 |
+| AES-GCM, both ends | 500 | 6,400 | 4,600 | 500; 4,600 |
+| Scans and hashes | 300 | 6,900 | 2,000 | 300; 900 |
+| Copies and clearing in user space | 270 | 5,300 | 1,800 | 0 |
+| Wake-ups and the Go scheduler | 870 | 9,200 | 2,100 | 400 for each, which any request costs at this rate |
+| The rest | 640 | 5,900 | 2,400 | 0 |
+| **Sum** | **3,450** | **49,100** | **19,200** | **2,100; 12,300** |
+
+The two profiles of the response ran at different speeds of the machine, as AES-GCM shows, which did not change. The roofline takes the lowest measured cost of each necessary pass, and is 2 and 1.3 times two plain nginx hops. A prompt had 34 context switches, and has 23.
+
+**Each change,** in three alternated runs. Each row includes those above it.
+
+| Change | Prompt | Prompt of source code | Response |
+|---|---|---|---|
+| Before | 3,330 to 3,500 | 5,610 to 5,940 | 31,600 to 35,900 |
+| Vector scans of escaped text and of numbers | 3,350 to 4,350 | 4,150 to 4,580 | 25,500 to 29,800 |
+| Fewer wake-ups: a low-water mark for a client's body, 1 MB in a round and in a write, no yield between rounds or copies | 2,580 to 3,760 | 4,120 to 4,570 | 23,800 to 29,400 |
+| The response is read into its final buffer, which is not cleared; the search for media UUIDs passes strings | 2,810 to 3,390 | 3,530 to 4,270 | 22,900 to 27,800 |
+
+| The gateway, for 10 MB to a client with | Before all changes | After them, with one write for many TLS records, pooled queues and a growing HTTP/2 write |
+|---|---|---|
+| TLS | 16,900 to 17,500 | 11,800 to 12,800; 17,000 without that last step, in one run |
+| HTTP/2 and TLS | 31,200 to 37,500 | 16,900 to 19,000; 30,500 and 33,300 without it |
+
+| Measured by itself, once | Before | After |
+|---|---|---|
+| Validating 1 MB with an escape in every 13 bytes; 1 MB of random embeddings | 490; 440 | 90; 93 |
+| The gateway's whole scan of 1 MB of Chinese; of Russian; of English with typographic quotes | 4,100; 5,100; 1,080 | 250; 240; 280 |
+| Validating 1 MB of Chinese as `\uXXXX`, which has no vector path | 2,400 to 2,900 | 1,950 |
+| The worker's check of 10 MB of base64 embeddings | 16,100 | 1,800 |
+
+**All together,** in three alternated runs:
+
+FINAL_TABLE
+
+**What failed.**
+
+- One vector loop for all text took 86 µs for 1 MB without escapes, against 30. A shorter loop now runs up to the first escape.
+- The low-water mark left a stalled upload's bytes in the kernel, where a peek took them for a request that waits for the event loop, and so protected the connection from eviction. A poll, which respects the mark, now confirms the peek.
+- Setting that mark with an ordinary system call woke the runtime's monitor thread, for 5 more context switches a prompt.
+- **Wrong guess: that the response's page faults were a steady cost.** They end once the heap has grown to twice the result cache, so the blocks are not recycled.
+- This kernel has no TLS module, so encryption in the kernel, which would remove two copies on each side, was not tried.
+
+**What remains** above the roofline for a prompt is six copies of about 50 µs, of which `crypto/tls` forces three, and the wake-ups of the goroutines that keep a large body off the event loop. No item has over 4%.
+The response is scanned twice, and the second pass misses the cache: 1,000 µs. Over HTTP/2, Go's client sends a `WINDOW_UPDATE` for each few frames, which wakes the gateway 190 times a response.
+
+**Cost.** A lone large transfer delays a round by up to 1 MB instead of 256 KB, which is about 0.5 ms. An upload can hold up to 1 MB in the kernel beside its reserved buffer. The assembly has 200 lines, and `segmentio/asm` is a new dependency.
