@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/tidwall/gjson"
@@ -37,13 +38,19 @@ func startBackend(ctx context.Context, w *workload) *httptest.Server {
 	for start := time.Now(); len(engines) == 0 || len(engines) < engineCount && !w.isBatched; {
 		engines = append(engines, startEngine(ctx, start.Add(time.Duration(len(engines))*tokenInterval/engineCount)))
 	}
-	embeddings := fmt.Appendf(nil, `{%s,"object":"list","data":[%s],`+usage+`}`,
-		identity, strings.Repeat(embedding+",", w.countInputs()-1)+embedding, 50, 0)
+	var embeddings sync.Map // the response for each count of inputs
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /health", func(http.ResponseWriter, *http.Request) {})
 	mux.HandleFunc("POST /v1/embeddings", func(writer http.ResponseWriter, request *http.Request) {
-		_, _ = io.Copy(io.Discard, request.Body)
-		writeUnary(writer, embeddings)
+		body, _ := io.ReadAll(request.Body) // A failure is the client's to report.
+		inputCount := max(int(gjson.GetBytes(body, "input.#").Int()), 1)
+		response, found := embeddings.Load(inputCount)
+		if !found {
+			response = fmt.Appendf(nil, `{%s,"object":"list","data":[%s],`+usage+`}`,
+				identity, strings.Repeat(embedding+",", inputCount-1)+embedding, 50, 0)
+			embeddings.Store(inputCount, response)
+		}
+		writeUnary(writer, response.([]byte))
 	})
 	mux.HandleFunc("POST /v1/chat/completions", func(writer http.ResponseWriter, request *http.Request) {
 		body := make([]byte, max(request.ContentLength, 0))

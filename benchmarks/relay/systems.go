@@ -212,7 +212,7 @@ func (s *system) startFloorguard(ctx context.Context, executable, backendURL str
 		Workers:     1,
 		Model:       model,
 		Backend:     backendURL,
-		Slots:       2 * w.connectionCount,
+		Slots:       2 * w.connectionCount * w.countInputs(), // A worker sends a server one input for each slot.
 		CapacityRPS: 20 * w.connectionCount,
 		Warnings:    os.Stderr,
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"github.com/floorguard/floorguard/internal/base/jsonscan"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/worker/core"
 )
@@ -112,7 +113,7 @@ func (r *partRelay) HandleEnd(err error) { go r.finishPart(err) }
 func (r *partRelay) finishPart(err error) {
 	b, c, batch := r.backend, r.call, r.call.batch
 	completion := r.buildCompletion(err)
-	if completion.Failed {
+	if completion.Failed || completion.BackendStatus != 0 {
 		completion.IsUnsent = completion.IsUnsent && batch.rowCount == 0
 		b.endCall(c, completion)
 		return
@@ -120,9 +121,12 @@ func (r *partRelay) finishPart(err error) {
 	batch.tokens.Prompt += completion.Tokens.Prompt
 	batch.tokens.Cached += completion.Tokens.Cached
 	batch.tokens.IsEstimated = batch.tokens.IsEstimated || completion.Tokens.IsEstimated
-	response := aliasString(completion.Body)
-	data := gjson.Get(response, "data")
-	err = batch.addRows(data, b.maxOutputBytes)
+	isOnlyPart := batch.rowCount == 0 && len(batch.inputs) == 0
+	var data gjson.Result
+	if !isOnlyPart {
+		data = findMember(aliasString(completion.Body), "data")
+		err = batch.addRows(completion.Body[data.Index:][:len(data.Raw)], b.maxOutputBytes)
+	}
 	b.driver.Update(func(now protocol.Time, host *core.Host) {
 		b.recordPart(now, c)
 		batch.releaseExtraSlots(now, host, b.worker)
@@ -135,23 +139,47 @@ func (r *partRelay) finishPart(err error) {
 		b.endCall(c, b.describeFailure(c, err, false))
 	case len(batch.inputs) > 0:
 		b.sendNextPart(c)
+	case isOnlyPart:
+		b.endCall(c, core.Completion{Body: completion.Body, Tokens: batch.tokens})
 	default:
-		b.endCall(c, core.Completion{Body: batch.encodeResponse(response, data), Tokens: batch.tokens})
+		b.endCall(c, core.Completion{Body: batch.encodeResponse(aliasString(completion.Body), data), Tokens: batch.tokens})
 	}
 }
 
-// addRows takes the "data" of one part, whose indexes start at 0.
-func (e *embeddingBatch) addRows(data gjson.Result, maxBytes int) error {
+// findMember is gjson.Get for the last member with that name, as in a document. It passes long values faster.
+// object must be valid JSON.
+func findMember(object, name string) (value gjson.Result) {
+	cursor := jsonscan.Cursor{Text: object}
+	if cursor.Peek() != '{' {
+		return value
+	}
+	for cursor.Enter(); cursor.NextItem(); {
+		key, _ := cursor.ReadKey()
+		if raw := cursor.ReadValue(); key == name {
+			value = gjson.Parse(raw)
+			value.Index = cursor.Offset - len(raw)
+		}
+	}
+	return value
+}
+
+// addRows retains the "data" of one part, which has passed checkEmbeddings, and whose indexes start at 0.
+func (e *embeddingBatch) addRows(data []byte, maxBytes int) error {
 	firstIndex := e.rowCount
-	for _, row := range data.ForEach {
-		index := gjson.Get(row.Raw, "index")
+	cursor := jsonscan.Cursor{Text: aliasString(data)}
+	for cursor.Enter(); cursor.NextItem(); {
+		start := cursor.Offset
+		index := findMember(cursor.ReadValue(), "index")
 		if index.Type != gjson.Number {
 			return errors.New("an embedding has no index")
 		}
 		if e.rowCount > 0 {
 			e.rows.addBlock([]byte{','})
 		}
-		e.rows.addBlock(replaceValue(row.Raw, index, strconv.Itoa(firstIndex+int(index.Int()))))
+		row := data[start:cursor.Offset]
+		e.rows.addBlock(row[:index.Index])
+		e.rows.addBlock(strconv.AppendInt(nil, int64(firstIndex)+index.Int(), 10))
+		e.rows.addBlock(row[index.Index+len(index.Raw):])
 		e.rowCount++
 	}
 	if e.rows.byteCount > maxBytes {
