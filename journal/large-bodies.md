@@ -75,7 +75,7 @@ Alternated on a shared machine, for a prompt of 1 MB: 4,870, 5,310, 4,960 and 5,
 
 Of what remains, the kernel is 41% and AES-GCM 13%. Sending blocks by reference would save 2%, and was not built: a cancelled request's pooled body could be reused before its flush.
 
-## Level with nginx that encrypts between its hops
+## Beside nginx that encrypts between its hops
 
 The proxies had no TLS between their hops, so `bin/relay` now also has `nginx-tls`, with Floorguard's cipher. The only prompt was one word repeated, and the only client plaintext HTTP/1.1. **Those hid the worst gaps:** real
 prompts have escape sequences or are not ASCII, real clients have TLS, and the OpenAI SDKs ask for embeddings in base64. All figures are CPU µs on 4 cores of a shared machine, where one binary varies by 30% between runs.
@@ -117,7 +117,18 @@ The two profiles of the response ran at different speeds of the machine, as AES-
 
 **All together,** in three alternated runs:
 
-FINAL_TABLE
+| Work | Before | After | Two nginx hops | The same with TLS between them | Two HAProxy hops |
+|---|---|---|---|---|---|
+| Prompt of 1 MB | 3,320 to 4,240 | 3,220 to 3,810 | 1,070 to 1,260 | 2,400 to 2,760 | 1,730 to 1,850 |
+| The same of source code | 5,950 to 6,530 | 3,320 to 4,020 | 1,070 to 1,290 | 2,100 to 2,710 | 1,670 to 1,950 |
+| Response of 10 MB | 30,600 to 34,400 | 22,600, 23,000, 36,700 | 8,200 to 11,100 | 22,200 to 24,800 | 14,000 to 16,600 |
+| To a client with TLS; an earlier build | 39,100 to 40,200 | 24,300 to 27,000 | 15,900 to 20,300 | 28,400 to 29,800 | |
+| Over HTTP/2; an earlier build | 53,200 to 61,900 | 30,000 to 34,300 | 21,400 to 22,500 | 30,200 to 34,400 | |
+
+So a response costs what nginx with TLS does, except in one run, and a prompt 1.3 to 1.4 times that. **The gain on the prompt of one repeated word, about a tenth, is within the noise.** It stays at 3 times two plain hops, and 1.6 times its roofline.
+
+A worker now splits embeddings into parts of its idle slots for every server, which rebuilt each response: 24,700 µs on the worker against 13,100, in one run each. A response of one part is therefore passed on as it is,
+which is the case measured here. The rows of several parts are located with the cursor and copied once; that was not timed.
 
 **What failed.**
 

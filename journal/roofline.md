@@ -76,12 +76,12 @@ added p50 is 13 ms.
 | T2: half the latency at the peak | **Missed** | Seven [variants](pacing.md#variants-at-the-peak) of rounds, flushes and pinning, and a [second deciding core](deciding-stage.md). None moved the p50 by more than the host does | On one machine, 23 of 32 cores are busy, and 18 of 40 ms are waits for a core. On 85 machines the product adds 46 / 212, and a [bare chain](where-the-time-goes.md#first-table) of the same packets 47 / 171 |
 | T3: a leader's fault adds at most 100 ms to the longest stall at the peak | Met at 1,500 requests/s, and with 36,000 open streams; **not shown at the peak** | A [shorter timeout, a prepared index, and no best-effort work after an election](failover.md); a [standby](standby.md) ledger | The [election](failover.md#the-timeout) alone takes 64 to 130 ms under load, and the machines' networks pause for up to 66 ms without a fault. At the peak the longest stall is 174 to 320 ms without a fault and 198 to 399 with a kill, so three trials cannot resolve 100 ms. One starved leader took 526 |
 | T4: 450,000 decisions/s | **Missed**: 339,000 to 360,000 | [Prefetching and indexes](guard-throughput.md); the [scheduler on a second core](deciding-stage.md), and a denser log | The target allows 2.2 µs on the deciding goroutine, which [takes about 3](pacing.md#one-shards-rate) with a flat profile. A step starts with a cold cache, at 170 to 270 ns a dependent load |
-| T4: 90% of the best rate at five times the load | **Missed**: 226,000 to 318,000 | Credit for each gateway | Not isolated |
+| T4: 90% of the best rate at five times the load | **Missed** in most runs: 69 to 94% | [Credit, and shedding at the gateways](overload-at-the-leader.md#results) | Not isolated |
 | T5: half the CPU time of nginx and Redis | **Missed**: a ratio of 1.0 | [Seven variants](cpu-per-request.md#what-did-not-help), of which the best saved 8% | 45 µs for a gateway and the guards. The gateway's kernel time alone is 19 to 26, and the guards take 21 to 30 |
 | T5: an idle guard at 0.03 cores | **Missed**: 0.053 to 0.068 with one shard, against 0.050 to 0.097 | [Fewer heartbeats, aligned timers](idle-guard.md) | See below |
 | T11: 4 times the streams on a core, and twice nginx's | [3.3 times](streams.md#results) the release measured there, and 3.3 times nginx | A write queue, and combined tokens | One write to each HTTP/1.1 client every 80 ms allows 5,000 to 5,700 streams |
 | T11: 64 KiB a stream | Met: 44 to 51 KiB, or 60 to 64 with `--backend`, against 271 to 442 | Compressed blocks | |
-| T11: a prompt of 1 MB at the cost of two nginx hops | **Missed** against plain hops | [Four rounds](large-bodies.md) | TLS between the hops doubles nginx's own cost |
+| T11: a prompt of 1 MB at the cost of two nginx hops | **Missed**: 3 times plain hops, and 1.3 times hops with TLS | [Vector scans, pooled buffers, fewer copies and wake-ups](large-bodies.md) | Socket calls, AES-GCM, the scans and a request's fixed cost add up to twice two plain hops. TLS between the hops more than doubles nginx's own cost |
 
 ### Latency with idle cores
 
@@ -100,8 +100,8 @@ With one worker and a deadline of 10 s, the slowest first token of the streams t
 
 ### A request at a light load
 
-At 155 requests/s a gateway and a worker take LIGHT_NOW µs, and two nginx hops LIGHT_NGINX. Nothing shares a wake-up at that rate. The proxies wake for 4 messages a request, and we for 6, two of them the guard's replies.
-At nginx's cost for each, that is 1.5 times its total. In a profile, 28% was the runtime's waking and sleeping, 23% socket calls, and the rest flat: no function of ours had 4%. A raw `epoll_wait` [saved under a tenth](large-bodies.md#what-failed).
+At 155 requests/s a gateway and a worker take 470 to 540 µs on a shared machine, as before, and two nginx hops 210 to 270, or 320 to 360 with TLS between them. Nothing shares a wake-up at that rate. The proxies wake for 4 messages a request, and we for 6, two of them the guard's replies.
+At the cost of nginx with TLS for each, that makes 480 to 540. In a profile, 28% was the runtime's waking and sleeping, 23% socket calls, and the rest flat: no function of ours had 4%. A raw `epoll_wait` [saved under a tenth](large-bodies.md#what-failed).
 
 ### Streams from a model server
 
