@@ -75,6 +75,9 @@ The request rate changes the scan's time but hardly a rollup's size. It does cha
 If all of that were for the headers, 5 s would hold to 110,000 listed segments, which is under 3 days at the peak, and `--request-id` would need 1 s at 15,000 (both extrapolated). A guard that prunes lists only its recent segments and has one rollup for
 the rest, so its bills and SLA reports stay within the target. An unpruned month at the peak, or a request ID in its archive, does not. That needs a listing by blocks in `wal.Reader`, and filters for blocks.
 
+With real segments on 3 cores, which cannot decide the offered 150,000 requests/s: at 2.8M and 5.0M billed requests, `--sla` took 0.57 to 0.95 s and the scan 1.1 to 2.2 s. In two longer runs of that overload it took 2.5 to 6.2 s and the scan 4.2 to 4.6 s,
+and `usage` 1.5 to 4.1 s. The cause was not traced. A rollup lists each ticket that spans two segments, and those runs may have had very many.
+
 ## Cost
 
 1,989 lines added and 132 deleted, without tests; 0.66 µs a request on each replica and in the archiver; 3% of the sealed bytes, in an earlier run. Gateways need the guards' admin port for ranges.
