@@ -125,6 +125,7 @@ One file for each design decision: the problem, the options with their figures, 
 - [When a gateway changes its route to a shard leader](gateway-routing.md)
 - [Which connection carries a reply](reply-routes.md)
 - [Heartbeats of 20,000 worker processes](worker-heartbeats.md)
+- [A worker's search for another guard](worker-search.md)
 - [Must an outage of the control group stop admission?](control-outage.md)
 - [Moving a tenant between shards](tenant-moves.md)
 - [Removing a shard](shard-removal.md)

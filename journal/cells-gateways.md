@@ -89,3 +89,33 @@ Gateways, workers, learners and generators together exceed the 626 µs of the ta
 ## Found on the way
 
 The changed timing made the simulation find two older bugs: a retry whose key lookup had only waited for a partition was shed, and an oversized stream whose executor stopped after its timeout was billed for one token.
+
+## Where the CPU time of 640 gateways goes
+
+`perf record` for 3 s of `steady` in `tenfold-nodes.yaml`, steered, on 32 vCPUs without steal. The target of a quarter is 5.6 cores for all roles.
+
+| Cores | All | Sending | Receiving, polling, futexes, other system calls | Go's scheduler | Syncs | The rest, mostly user code |
+|---|---|---|---|---|---|---|
+| 9 guards | 6.3 | 1.05 | 1.64 | 0.48 | 0.50 | 2.6 |
+| 640 gateways | 6.2 | 0.79 | 1.52 | 0.56 | | 3.3 |
+| Workers, learners, generators | 3.0 | | | | | |
+
+The product's largest functions are its socket writes, the log's sync and the loop's wait. After those, none has 0.3 cores. So the largest item is the count of wake-ups, and the gateways alone exceed the target.
+An idle gateway takes about 3 ms a second ([relays.md](relays.md)), which is 1.9 cores for 640. Catalogs and session heartbeats drive its 40 wake-ups a second. Fewer would delay a revocation and the detection of a silent guard, so that was not built.
+
+## Why a node's packets grow from 1 to 8 cells
+
+Segments sent for a request, from `ss`, with the cells of `cells-N.yaml` at 300 requests/s each, steered, on one machine. One run each; 8 cells saturated its 6 cores, so only their idle figure is given.
+
+| | 1 cell | 3 cells | 1 cell with the 9 gateways of three |
+|---|---|---|---|
+| Gateways that use a worker process | 3 | 9 | 9 |
+| Between gateways and workers: data, and bare ACKs | 3.1, 1.0 | 3.5, 1.6 | 3.5, 1.5 |
+| Between gateways and guards | 4.7 | 4.6 | |
+| Between guards | 14.9 | 17.3 | |
+
+**Workers.** One cell with three cells' gateways has the same growth, so the cause is the requests on each connection: with fewer, an ACK finds no data to travel with. Pools of up to 512 workers are shared by all cells,
+and above that a process's eight workers go to different cells. Giving each process to one cell was not built. It would not change the series up to 4 cells, which has most of the growth, and one machine's loss would then fall on one cell.
+
+**Guards.** An idle guard sends 440 segments a second to its peers with 1 cell, and 1,310 with 8, mostly pings. At the series' 3,000 requests/s a cell, that computes to 1.7 of the 7.4 added segments, in both directions;
+at 60,000/s it is 0.09. Pinging distant guards less often was not built, because relays are chosen from every peer's last three pongs. The other 5.7 were not traced: these runs did not show them.
