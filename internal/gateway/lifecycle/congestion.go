@@ -35,6 +35,9 @@ func (w *congestionWindow) addBatch(attemptCount int) batchLoad {
 	return batchLoad{attemptCount, w.attemptCount}
 }
 
+// discardBatches ends a generation. The limit stays, because congested leaders often hand over.
+func (w *congestionWindow) discardBatches() { w.attemptCount = 0 }
+
 func (w *congestionWindow) recordTimeout(uptime time.Duration) { w.timedOutAt = uptime }
 
 func (w *congestionWindow) isLimited() bool { return w.limit != 0 }

@@ -90,7 +90,7 @@ func (s *session) endGeneration(next *Guard) {
 	s.shard.attempts.endGeneration()
 	s.shard.settlements.endGeneration()
 	s.shard.batches.discard()
-	s.shard.congestion = congestionWindow{}
+	s.shard.congestion.discardBatches()
 	s.shard.route.restart(s.uptime, next)
 }
 
