@@ -84,6 +84,8 @@ func (e *serverError) isCausedByOutput(hasContent bool) bool {
 		return true
 	case !hasContent || engineErrorPattern.MatchString(message):
 		return false
+	case e.status == http.StatusRequestEntityTooLarge, e.status == http.StatusUnprocessableEntity:
+		return true // A later part of a sequenceBatch is refused. Its prompt must not make the earlier output free.
 	default:
 		return e.status == http.StatusBadRequest || parserErrorPattern.MatchString(message)
 	}

@@ -275,3 +275,42 @@ func TestBeamSearchBeyondTheSlotsIsRefused(t *testing.T) {
 	require.EqualValues(t, http.StatusBadRequest, result.Outcome.BackendStatus)
 	require.Contains(t, string(result.Body), "needs 3 sequences at once")
 }
+
+// A batching server would refuse the whole list before any output, but sees its last prompt only in the last part.
+func TestStreamedListWhoseLaterPromptIsRefusedIsBilledForItsOutput(t *testing.T) {
+	for status, isBilled := range map[int]bool{
+		http.StatusBadRequest: true, http.StatusRequestEntityTooLarge: true, http.StatusUnprocessableEntity: true,
+		http.StatusTooManyRequests: false, http.StatusInternalServerError: false,
+	} {
+		model := mockserver.New(mockserver.Config{Dialect: mockserver.VLLM, Model: "m", Slots: 8})
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			body := readBody(request)
+			if strings.Contains(body, "too long") {
+				http.Error(writer, `{"error":{"message":"the prompt exceeds the context"}}`, status)
+				return
+			}
+			request.Body = io.NopCloser(strings.NewReader(body))
+			model.ServeHTTP(writer, request)
+		}))
+		t.Cleanup(server.Close)
+		config := NewDefaultConfig()
+		config.URL, config.MeasureCancelDelay, config.AllowSharedCache = server.URL, false, true
+		f := startFixture(t, config, 2, 0)
+		runList := func(prompts string) (protocol.Result, string) {
+			body := `{"model":"m","max_tokens":3,"stream":true,"prompt":[` + prompts + `]}`
+			return f.waitForResult(f.submitRequest(protocol.EndpointCompletions, body))
+		}
+		result, stream := runList(`"too long","a","b"`)
+		assert.Empty(t, stream, status)
+		assert.False(t, result.Outcome.Billed, status)
+
+		expected, _ := runList(`"a","b"`)
+		result, stream = runList(`"a","b","too long"`)
+		require.NotEmpty(t, stream, status)
+		assert.NotEqual(t, protocol.CodeNone, result.Outcome.Cause, status)
+		if assert.Equal(t, isBilled, result.Outcome.Billed, status) && isBilled {
+			assert.Equal(t, expected.Outcome.PromptTokens, result.Outcome.PromptTokens, status)
+			assert.Equal(t, expected.Outcome.CompletionTokens, result.Outcome.CompletionTokens, status)
+		}
+	}
+}
