@@ -10,6 +10,7 @@ import (
 	"github.com/floorguard/floorguard/internal/guard/control"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 // submitJobsWithMaxTokens submits jobCount assured jobs, and returns those within the concurrency, oldest first.
@@ -107,16 +108,45 @@ func TestConformingStreamsOfABurstAreNotPreempted(t *testing.T) {
 				s := newScenario(fastCancel, commitDelay)
 				s.addTenants(4, tenantSpec{floorRPS: floorRPS, burstSize: int(catalog.GetDefaultBurst(floorRPS)),
 					size: newFixedSize(execution), isStream: true})
-				preemptedCount := 0
-				for _, r := range s.run().requests {
-					if r.Conforming && r.outcome.Cause == protocol.CodePreempted {
-						preemptedCount++
-					}
-				}
-				assert.Zero(t, preemptedCount, "execution %s, floor %d, commit %s", execution, floorRPS, commitDelay)
+				assert.Zero(t, countPreemptedConformingRequests(s.run()),
+					"execution %s, floor %d, commit %s", execution, floorRPS, commitDelay)
 			}
 		}
 	}
+}
+
+func countPreemptedConformingRequests(c *cluster) (count int) {
+	for _, r := range c.requests {
+		if r.Conforming && r.outcome.Cause == protocol.CodePreempted {
+			count++
+		}
+	}
+	return count
+}
+
+// The first contract sends a fifth of its floor, and has at most one open request.
+func TestConformingRequestWiderThanItsConcurrencyIsNotPreempted(t *testing.T) {
+	const reason = "conforming requests are preempted"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		s := newScenario(fastCancel, longCommit)
+		s.addTenants(1, tenantSpec{floorRPS: 5, burstSize: 1, sequences: 4, size: newFixedSize(900 * time.Millisecond),
+			isStream: true})
+		s.addContracts(0.79, 0)
+		s.addTenants(1, tenantSpec{rate: 3000, size: drawInteractiveSize})
+		assert.Zero(t, countPreemptedConformingRequests(s.run()), reason)
+	})
+}
+
+// No contract changes, and no worker fails. Any change of placement changes which seeds have a preemption.
+func TestConformingRequestsThatBecomeLongAreNotPreempted(t *testing.T) {
+	const reason = "conforming requests are preempted"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		for seed := uint64(100_000); seed < 100_100 && !t.Failed(); seed++ {
+			s := newScenario(fastCancel, longCommit).addContractThatTurnsToLongRequests()
+			s.seed, s.runTime = seed, 4*time.Second
+			assert.Zero(t, countPreemptedConformingRequests(s.run()), "%s with seed %d", reason, seed)
+		}
+	})
 }
 
 func TestBurstsFarFromTheGuardsAreNotPreempted(t *testing.T) {
