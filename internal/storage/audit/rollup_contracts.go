@@ -81,6 +81,11 @@ func (r *contractRollup) appendRollup(next *contractRollup) {
 	}
 }
 
+// isFinal reports whether no later change of the control log can affect a range that ends at lastTime.
+func (r *contractRollup) isFinal(lastTime protocol.Time) bool {
+	return r.timeline.lastTime >= lastTime && r.unknown.Last <= r.timeline.lastTime.Window()
+}
+
 // compact drops the state that no other range or shard needs, in a range that ends at lastTime. What it drops of a
 // range, it drops of each range that includes it, so the result does not depend on the order of merging.
 func (r *contractRollup) compact(lastTime protocol.Time) {

@@ -159,7 +159,7 @@ func (f *summaryFiles) buildSegment(ctx context.Context, segment *wal.Segment) (
 	data := result.encode(first, last)
 	if err := f.writeFile(f.formatName(first, last, filterSuffix), requests.encode()); err != nil {
 		return data, err
-	} else if !result.contracts.timeline.reaches(result.lastTime) {
+	} else if !result.contracts.isFinal(result.lastTime) {
 		return data, errControlLags
 	}
 	return data, f.writeFile(f.formatName(first, last, rollupSuffix), data)
@@ -211,12 +211,14 @@ func (f *summaryFiles) buildBlock(ctx context.Context, name string, block []Segm
 		return err
 	}
 	contracts := f.contracts.getTimeline(ctx, end)
-	if !contracts.reaches(end) {
+	if contracts.lastTime < end { // Its segments have no rollups yet.
 		return errControlLags
 	}
 	total := newRollup(selectAll(contracts))
 	if err := appendSegments(ctx, total, f.group, block); err != nil {
 		return err
+	} else if !total.contracts.isFinal(end) {
+		return errControlLags
 	}
 	return f.writeFile(name, total.encode(block[0].FirstIndex, last.LastIndex))
 }
@@ -373,7 +375,7 @@ func (f *summaryFiles) compareRollup(expected *rollup, firstIndex, lastIndex uin
 		return err
 	}
 	contracts := expected.contracts
-	isKnown := contracts.unknown == protocol.WindowSpan{} && contracts.timeline.reaches(expected.lastTime) &&
+	isKnown := contracts.unknown == protocol.WindowSpan{} && contracts.isFinal(expected.lastTime) &&
 		!f.contracts.hasLossBetween(min(contracts.firstTime, expected.firstCountedWindow.Start()), expected.lastTime)
 	return f.compareFile(f.formatName(firstIndex, lastIndex, rollupSuffix), func(data []byte) bool {
 		decoded := decodeRollup(data, firstIndex, lastIndex, contracts.selected)

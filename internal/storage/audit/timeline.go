@@ -181,8 +181,3 @@ func (t *timeline) isKnown(window protocol.Window) bool {
 	return window <= t.lastTime.Window() &&
 		!slices.ContainsFunc(t.gaps, func(gap coverage.Range) bool { return gap.First <= window && window <= gap.Last })
 }
-
-// reaches reports whether no later change can affect the counts of a shard's entries until end.
-func (t *timeline) reaches(end protocol.Time) bool {
-	return t.lastTime > end+decisionLead+(2*moveOverlap).Start()
-}

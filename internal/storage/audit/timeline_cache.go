@@ -23,12 +23,12 @@ func NewTimelineCache(directories ...string) *TimelineCache {
 	return &TimelineCache{directories: directories, latest: newTimeline()}
 }
 
-// getTimeline reads the control log's new entries, unless the timeline reaches end. If they cannot be read, the
-// result ends earlier. That must not prevent a bill or a prune, and Verify reports the damage.
+// getTimeline reads the control log's new entries, unless the timeline has the windows of a shard's entries until end.
+// If they cannot be read, the result ends earlier. That must not prevent a bill or a prune, and Verify reports it.
 func (c *TimelineCache) getTimeline(ctx context.Context, end protocol.Time) *timeline {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.latest.reaches(end) {
+	if c.latest.lastTime >= end+decisionLead {
 		return c.latest
 	}
 	if c.history == nil {
