@@ -23,7 +23,7 @@ type environment struct {
 	nextTick time.Duration
 	// lastPause is the latest time for which this process did not run for at least minRecordedPause.
 	lastPause timeSpan
-	// outputDelay is Machine.GetOutputDelay.
+	// outputDelay is the last argument of Machine.SetOutputDelay.
 	outputDelay time.Duration
 	// isStopping is set by Machine.Stop, and refusesRequests also by Machine.RefuseRequests.
 	isStopping, refusesRequests bool

@@ -55,7 +55,7 @@ const (
 	releaseFactor = 4
 )
 
-// MaxOutputDelay is the GetOutputDelay above which the gateway has no capacity for another best-effort stream.
+// MaxOutputDelay is the output delay above which the gateway has no capacity for another best-effort stream.
 const MaxOutputDelay = 20 * time.Millisecond
 
 // decayingSum is a sum whose terms lose a factor of e in each time constant.

@@ -56,6 +56,3 @@ func (m *Machine) SetFlushInterval(interval time.Duration) { m.config.FlushInter
 
 // SetOutputDelay takes the time for which the oldest output of any stream has waited for this process to write it.
 func (m *Machine) SetOutputDelay(delay time.Duration) { m.outputDelay = delay }
-
-// GetOutputDelay returns the last argument of SetOutputDelay.
-func (m *Machine) GetOutputDelay() time.Duration { return m.outputDelay }

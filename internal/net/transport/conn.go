@@ -41,7 +41,6 @@ const (
 type Conn struct {
 	Peer            pki.Identity
 	PeerIncarnation protocol.Incarnation
-	PeerLineage     Lineage
 	PeerSoftware    Software
 	// OnPartialFrame, if set, is called by Read when it has received more of a frame, but not its end.
 	OnPartialFrame func()

@@ -75,7 +75,7 @@ func (e *Endpoint) exchangeHellos(conn *Conn, label uint32, isOutbound bool) (pe
 	if err != nil {
 		return 0, err
 	}
-	conn.PeerIncarnation, conn.PeerLineage, conn.PeerSoftware = received.Incarnation, received.Lineage, received.Software
+	conn.PeerIncarnation, conn.PeerSoftware = received.Incarnation, received.Software
 	if err := e.Lineage.checkPeer(conn.Peer, received.Lineage, isOutbound); err != nil {
 		return 0, err
 	}

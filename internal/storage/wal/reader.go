@@ -260,10 +260,6 @@ func (s *source) getLastSealedIndex() uint64 {
 	return max(s.head.Index, s.segments[len(s.segments)-1].LastIndex)
 }
 
-func openReader(fileSystem vfs.FS, paths []string) (*Reader, error) {
-	return mergeDirectories(fileSystem, paths, rejectGaps)
-}
-
 func mergeDirectories(fileSystem vfs.FS, paths []string, policy gapPolicy) (*Reader, error) {
 	if len(paths) == 0 {
 		return nil, errors.New("no directory to read")

@@ -344,3 +344,7 @@ func TestOpenRefusesLockedDirectory(t *testing.T) {
 	require.ErrorContains(t, err, "another process may be using")
 	require.NoError(t, store.Close())
 }
+
+func openReader(fileSystem vfs.FS, paths []string) (*Reader, error) {
+	return mergeDirectories(fileSystem, paths, rejectGaps)
+}

@@ -40,7 +40,7 @@ type profile struct {
 	// hasEventUsage says that continuous_usage_stats puts the usage of its choice into each event.
 	hasEventUsage bool
 	// isLlamaCpp says that llama.cpp generates the responses. That server reports the usage of only one
-	// choice, and continues a closed unary request while others stream. See prepareLlamaCppStream.
+	// choice, and continues a closed unary request while others stream.
 	isLlamaCpp bool
 	// hasLlamaCppProperties says that the server has llama.cpp's /props, as it does even without /slots.
 	hasLlamaCppProperties bool
