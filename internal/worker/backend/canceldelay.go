@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"github.com/floorguard/floorguard/internal/base/wait"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/worker/core"
 )
@@ -70,7 +71,7 @@ func (b *Backend) declareCancelDelay(ctx context.Context, p *profile, stopsOnHal
 		return err
 	}
 	// The server may still run the closed requests.
-	if !sleep(ctx, delay) {
+	if !wait.Sleep(ctx, delay) {
 		return ctx.Err()
 	}
 	b.driver.Update(func(_ protocol.Time, host *core.Host) {
@@ -150,7 +151,7 @@ func (m *measurement) runLoad(ctx context.Context) error {
 
 	l.schedulingDelays.reset(time.Now(), minSchedulingDelay)
 	l.requests.Go(func() {
-		for sleep(ctx, time.Millisecond) {
+		for wait.Sleep(ctx, time.Millisecond) {
 			l.schedulingDelays.endInterval()
 		}
 	})
@@ -181,7 +182,7 @@ func (l *load) fillSlots(ctx context.Context) error {
 	l.concurrency = len(l.running)
 	if time.Since(start) > slowCancelDelay+4*l.firstTokenTime || l.profile.progress == progressOllama {
 		// A stream may have got the slot of one that ended, and that end may be reported after its first token.
-		sleep(ctx, cancelDelayMargin)
+		wait.Sleep(ctx, cancelDelayMargin)
 		l.concurrency = max(l.countOpenStreams(), 1)
 	}
 	if l.concurrency < slotCount {
@@ -214,7 +215,7 @@ func (l *load) runTrials(ctx context.Context) {
 		}
 		// The end of a stream may be reported after the first token in its slot.
 		mayRefill := series == &l.streamTrials && l.refillCount < maxRefills && time.Since(l.loadStart) >= minStallDelay
-		if (result.isSlow || mayRefill) && sleep(ctx, cancelDelayMargin) && l.hasEarlyEnd.Load() {
+		if (result.isSlow || mayRefill) && wait.Sleep(ctx, cancelDelayMargin) && l.hasEarlyEnd.Load() {
 			if !result.isSlow { // The replacement may have got that output's slot.
 				l.refillCount++
 				l.waitForRequests(ctx, trialTimeout)
@@ -222,7 +223,7 @@ func (l *load) runTrials(ctx context.Context) {
 			}
 			result.isIgnored = true // It may have waited for that end.
 		}
-		if discarded != nil && sleep(ctx, cancelDelayMargin) && !l.isServerFull() {
+		if discarded != nil && wait.Sleep(ctx, cancelDelayMargin) && !l.isServerFull() {
 			// A closed request that still runs ends before its replacement.
 			if !l.waitForRequests(ctx, l.backend.config.LoadTimeout) {
 				series.countTrial(*discarded)
@@ -245,12 +246,12 @@ func (l *load) runTrial(ctx context.Context, isStream bool) trial {
 	request := l.popRequest()
 	if !isStream {
 		request.close()
-		sleep(ctx, l.streamTrials.delay+cancelDelayMargin)
+		wait.Sleep(ctx, l.streamTrials.delay+cancelDelayMargin)
 		request = l.startRequest(ctx, false)
 		// A request that a stall keeps from starting before its close would look like a fast cancellation.
 		longestStall := max(l.streamTrials.longestStall, l.unaryTrials.longestStall)
 		stallTime := min(longestStall, slowCancelDelay, l.getTokenTime()*loadUnaryTokens/4)
-		sleep(ctx, l.firstTokenTime+cancelDelayMargin+stallTime)
+		wait.Sleep(ctx, l.firstTokenTime+cancelDelayMargin+stallTime)
 	}
 	return l.replaceRequest(ctx, request)
 }
@@ -339,7 +340,7 @@ func (l *load) startRequest(ctx context.Context, isStream bool) *loadRequest {
 		defer close(ended)
 		defer cancel()
 		// A server that refuses requests while it is full is measured like one that queues them.
-		for l.sendRequest(ctx, probe, reportStart) && sleep(ctx, cancelDelayMargin) {
+		for l.sendRequest(ctx, probe, reportStart) && wait.Sleep(ctx, cancelDelayMargin) {
 			continue
 		}
 		if ctx.Err() == nil {

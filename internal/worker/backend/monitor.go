@@ -11,6 +11,7 @@ import (
 	"time"
 	"unicode"
 
+	"github.com/floorguard/floorguard/internal/base/wait"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/worker/backend/httpclient"
 	"github.com/floorguard/floorguard/internal/worker/core"
@@ -88,7 +89,7 @@ func (b *Backend) Monitor(ctx context.Context) {
 	loops.Go(func() { b.runHealthChecks(ctx) })
 	loops.Go(func() { b.runProgressChecks(ctx) })
 	loops.Go(func() { b.runProbes(ctx) })
-	for sleep(ctx, min(b.config.HealthInterval, b.config.StallTimeout/4)) {
+	for wait.Sleep(ctx, min(b.config.HealthInterval, b.config.StallTimeout/4)) {
 		b.driver.Update(b.checkTimeouts)
 		b.client.CloseIdleConnections(httpclient.IdleTimeout)
 	}
@@ -281,7 +282,7 @@ func (b *Backend) abortCalls(now protocol.Time, host *core.Host, cause protocol.
 func (b *Backend) runHealthChecks(ctx context.Context) {
 	failureCount := checkFailureLimit
 	var models modelChecker
-	for isActive := true; isActive; isActive = sleep(ctx, b.config.HealthInterval) {
+	for isActive := true; isActive; isActive = wait.Sleep(ctx, b.config.HealthInterval) {
 		b.driver.Update(func(now protocol.Time, _ *core.Host) { b.checkStart = now })
 		err := b.checkHealth(ctx)
 		if err == nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
+	"github.com/floorguard/floorguard/internal/base/wait"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/worker/core"
 	"github.com/floorguard/floorguard/internal/worker/workertest"
@@ -109,7 +110,7 @@ func TestProbesFindWhetherAClosedPromptIsReadToItsEnd(t *testing.T) {
 			if abortsPrefill {
 				ctx = request.Context()
 			}
-			sleep(ctx, time.Duration(len(prompt))*byteTime)
+			wait.Sleep(ctx, time.Duration(len(prompt))*byteTime)
 			writeFlushed(writer, "{}")
 		}
 		f := startFixture(t, startMock(t, nil, map[string]http.HandlerFunc{probeRoute: answerProbe}), 4, 0)

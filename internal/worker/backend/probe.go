@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/base/wait"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/worker/core"
 )
@@ -200,7 +201,7 @@ func (b *Backend) sendProbe(ctx context.Context, probe message) ([]byte, error) 
 		answers <- answer{result, err}
 	})
 	requests.Go(func() {
-		for delay := b.config.HangTimeout; sleep(ctx, delay); delay = b.config.HealthInterval {
+		for delay := b.config.HangTimeout; wait.Sleep(ctx, delay); delay = b.config.HealthInterval {
 			if b.hasCalls() {
 				continue
 			}
@@ -228,13 +229,4 @@ func (b *Backend) sendProbe(ctx context.Context, probe message) ([]byte, error) 
 func (b *Backend) hasCalls() (hasCalls bool) {
 	b.driver.Update(func(protocol.Time, *core.Host) { hasCalls = len(b.calls) > 0 })
 	return hasCalls
-}
-
-// sleep returns false if ctx ends within duration.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

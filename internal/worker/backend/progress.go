@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"github.com/floorguard/floorguard/internal/base/wait"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/worker/core"
 )
@@ -134,7 +135,7 @@ func (b *Backend) runProgressChecks(ctx context.Context) {
 	var previous string
 	var loadStart time.Time
 	var absentAt protocol.Time
-	for sleep(ctx, min(b.config.HealthInterval, b.config.StallTimeout/4)) {
+	for wait.Sleep(ctx, min(b.config.HealthInterval, b.config.StallTimeout/4)) {
 		b.checkServerQueue(ctx)
 		var isSilent, isWaiting, isLoaded bool
 		var checkedAt protocol.Time

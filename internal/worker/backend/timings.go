@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/base/wait"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/worker/core"
 )
@@ -179,7 +180,7 @@ func (b *Backend) cancelWhen(ctx context.Context, condition func() bool) (_ cont
 	var poller sync.WaitGroup
 	poller.Go(func() {
 		defer cancel()
-		for isMet := false; !isMet && sleep(ctx, time.Millisecond); {
+		for isMet := false; !isMet && wait.Sleep(ctx, time.Millisecond); {
 			b.driver.Update(func(protocol.Time, *core.Host) { isMet = condition() })
 		}
 	})
