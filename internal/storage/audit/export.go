@@ -11,6 +11,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/floorguard/floorguard/internal/base/jsonencode"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
@@ -192,13 +193,14 @@ func (w *lineWriter) writeDecision(e *event) {
 	}
 	w.writeName("proposal")
 	if detail.proposal.Present {
-		w.buffer = appendString(append(w.buffer, `{"class":`...), detail.proposal.Class.String())
+		w.buffer = jsonencode.AppendString(append(w.buffer, `{"class":`...), detail.proposal.Class.String())
 		w.writeBool("admit", detail.proposal.Admit)
 		w.buffer = append(w.buffer, `,"workers":[`...)
 		separator := ""
 		for _, worker := range detail.proposal.Workers {
 			if worker != 0 {
-				w.buffer = appendString(append(w.buffer, separator...), w.getProposedWorkerName(worker, w.entry.header.Time))
+				name := w.getProposedWorkerName(worker, w.entry.header.Time)
+				w.buffer = jsonencode.AppendString(append(w.buffer, separator...), name)
 				separator = ","
 			}
 		}
@@ -285,7 +287,7 @@ func (w *lineWriter) writeString(name, value string) {
 	if value == "" {
 		w.buffer = append(w.buffer, "null"...)
 	} else {
-		w.buffer = appendString(w.buffer, value)
+		w.buffer = jsonencode.AppendString(w.buffer, value)
 	}
 }
 
@@ -323,14 +325,4 @@ func appendTime(buffer []byte, instant protocol.Time) []byte {
 
 func appendIncarnation(buffer []byte, incarnation protocol.Incarnation) []byte {
 	return hex.AppendEncode(buffer, binary.BigEndian.AppendUint64(make([]byte, 0, 8), uint64(incarnation)))
-}
-
-func appendString(buffer []byte, value string) []byte {
-	for index := range len(value) {
-		if character := value[index]; character < ' ' || character > '~' || character == '"' || character == '\\' {
-			encoded, _ := json.Marshal(value) // A string always encodes.
-			return append(buffer, encoded...)
-		}
-	}
-	return append(append(append(buffer, '"'), value...), '"')
 }

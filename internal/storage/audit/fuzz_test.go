@@ -1,10 +1,8 @@
 package audit
 
 import (
-	"encoding/json"
 	"strconv"
 	"testing"
-	"unicode/utf8"
 
 	"github.com/stretchr/testify/require"
 
@@ -39,15 +37,5 @@ func FuzzEntryRange(f *testing.F) {
 		require.Equal(t, string(data), string(decoded.Entries[0].Data))
 		_, err = DecodeEntryRange(encoded[:length%uint(len(encoded))])
 		require.Error(t, err)
-	})
-}
-
-func FuzzAppendString(f *testing.F) {
-	f.Add("plain")
-	f.Add("\"\\\n\u2028\xff")
-	f.Fuzz(func(t *testing.T, value string) {
-		var decoded string
-		require.NoError(t, json.Unmarshal(appendString(nil, value), &decoded))
-		require.Equal(t, utf8.ValidString(value), value == decoded)
 	})
 }

@@ -11,8 +11,8 @@ import (
 	"github.com/google/uuid"
 	"github.com/tidwall/gjson"
 
+	"github.com/floorguard/floorguard/internal/base/jsonencode"
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/worker/executionlog"
 )
 
 // errAdapterUnavailable is the end of a request whose adapter the server lacks, or would replace with another model.
@@ -31,8 +31,8 @@ func (b *Backend) setModel(request *rewrittenRequest, fields *jsonObject, names 
 	if names.Adapter == b.getServerModel() {
 		request.model.Adapter = ""
 	}
-	request.responseModelJSON = string(executionlog.AppendJSONString(nil, names.Requested))
-	fields.setField("model", string(executionlog.AppendJSONString(nil, cmp.Or(names.Adapter, b.getServerModel()))))
+	request.responseModelJSON = string(jsonencode.AppendString(nil, names.Requested))
+	fields.setField("model", string(jsonencode.AppendString(nil, cmp.Or(names.Adapter, b.getServerModel()))))
 }
 
 // needsAdapterCheck reports whether checkAdapter has yet to pass for the request's adapter on the present server.

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/floorguard/floorguard/internal/base/jsonencode"
 	"github.com/floorguard/floorguard/internal/net/eventloop"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/worker/core"
@@ -71,8 +72,8 @@ func New(config Config, driver Driver, loop *eventloop.Loop, registration protoc
 		health:         health{checkError: errStarting, probeError: errStarting, problem: errStarting},
 	}
 	if config.Model != "" {
-		b.serverModelJSON = string(executionlog.AppendJSONString(nil, config.Model))
-		b.publicModelJSON = string(executionlog.AppendJSONString(nil, registration.Model))
+		b.serverModelJSON = string(jsonencode.AppendString(nil, config.Model))
+		b.publicModelJSON = string(jsonencode.AppendString(nil, registration.Model))
 	}
 	b.serverSlots = int(registration.Slots)
 	b.profile.Store(new(profile))

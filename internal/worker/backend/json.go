@@ -10,8 +10,8 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/floorguard/floorguard/internal/base/bufferpool"
+	"github.com/floorguard/floorguard/internal/base/jsonencode"
 	"github.com/floorguard/floorguard/internal/base/jsonscan"
-	"github.com/floorguard/floorguard/internal/worker/executionlog"
 )
 
 const (
@@ -97,7 +97,7 @@ func (o jsonObject) encodeObject() []byte {
 	}
 	output := append(bufferpool.Grow(nil, byteCount), '{')
 	for index, member := range o {
-		output = append(executionlog.AppendJSONString(output, member.name), ':')
+		output = append(jsonencode.AppendString(output, member.name), ':')
 		output = appendInSteps(output, member.value)
 		if index < len(o)-1 {
 			output = append(output, ',')

@@ -4,7 +4,6 @@ package executionlog
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -12,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/base/jsonencode"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/worker/core"
 )
@@ -129,7 +129,7 @@ func (w *Writer) RecordStart(start Start) {
 	line := appendHeader(w.pending, "start", start.Worker, start.Execution, start.Time)
 	line = appendNumber(line, `,"version":`, formatVersion)
 	line = appendNumber(line, `,"slots":`, int64(start.Slots))
-	line = AppendJSONString(append(line, `,"user":`...), start.User)
+	line = jsonencode.AppendString(append(line, `,"user":`...), start.User)
 	line = start.Ticket.AppendText(append(line, `,"ticket":"`...), start.Shard)
 	w.setPendingLocked(append(line, "\"}\n"...))
 }
@@ -139,7 +139,7 @@ func (w *Writer) RecordEnd(end End) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	line := appendHeader(w.pending, "end", end.Worker, end.Execution, end.Time)
-	line = AppendJSONString(append(line, `,"state":`...), string(end.State))
+	line = jsonencode.AppendString(append(line, `,"state":`...), string(end.State))
 	line = appendNumber(line, `,"prompt_tokens":`, int64(end.Tokens.Prompt))
 	line = appendNumber(line, `,"completion_tokens":`, int64(end.Tokens.Completion))
 	line = appendNumber(line, `,"first_token_us":`, end.FirstToken.Microseconds())
@@ -161,23 +161,12 @@ func (w *Writer) setPendingLocked(pending []byte) {
 }
 
 func appendHeader(line []byte, event, worker string, execution []byte, now protocol.Time) []byte {
-	line = AppendJSONString(append(line, `{"event":`...), event)
-	line = AppendJSONString(append(line, `,"worker":`...), worker)
+	line = jsonencode.AppendString(append(line, `{"event":`...), event)
+	line = jsonencode.AppendString(append(line, `,"worker":`...), worker)
 	line = append(append(line, `,"execution":"`...), execution...)
 	return appendNumber(line, `","time_us":`, int64(now))
 }
 
 func appendNumber(line []byte, prefix string, value int64) []byte {
 	return strconv.AppendInt(append(line, prefix...), value, 10)
-}
-
-// AppendJSONString appends text as a JSON string, without allocating for plain ASCII.
-func AppendJSONString(buffer []byte, text string) []byte {
-	for index := range len(text) {
-		if character := text[index]; character < ' ' || character > '~' || character == '"' || character == '\\' {
-			encoded, _ := json.Marshal(text) // A string always encodes.
-			return append(buffer, encoded...)
-		}
-	}
-	return append(append(append(buffer, '"'), text...), '"')
 }

@@ -2,7 +2,6 @@ package executionlog
 
 import (
 	"context"
-	"encoding/json"
 	"os"
 	"path/filepath"
 	"strings"
@@ -42,15 +41,4 @@ func TestRecordsFollowAPartialLineAndAreFlushedAtExit(t *testing.T) {
 	)
 	require.JSONEq(t, `{"event":"end","worker":"w-1","execution":"e1","time_us":9,"state":"completed","prompt_tokens":3,
 		"completion_tokens":4,"first_token_us":1,"healthy_service_us":1000,"healthy_first_token_us":2,"cached_tokens":2}`, lines[2])
-}
-
-func FuzzAppendJSONString(f *testing.F) {
-	for _, seed := range []string{"", "plain", `"\`, "\x00\n\x7f", "ü\xff"} {
-		f.Add(seed)
-	}
-	f.Fuzz(func(t *testing.T, text string) {
-		var decoded string
-		require.NoError(t, json.Unmarshal(AppendJSONString(nil, text), &decoded))
-		require.Equal(t, string([]rune(text)), decoded)
-	})
 }

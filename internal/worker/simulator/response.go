@@ -6,8 +6,8 @@ import (
 	"math"
 	"strconv"
 
+	"github.com/floorguard/floorguard/internal/base/jsonencode"
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/worker/executionlog"
 )
 
 // tokenText is the text of every generated token.
@@ -21,7 +21,7 @@ func (e *execution) isChat() bool { return e.job.Endpoint == protocol.EndpointCh
 
 func (e *execution) appendModel(buffer []byte) []byte {
 	if name := e.job.Model.Requested; name != "" {
-		return executionlog.AppendJSONString(buffer, name)
+		return jsonencode.AppendString(buffer, name)
 	}
 	return append(buffer, e.device.modelJSON...)
 }
@@ -147,6 +147,6 @@ func (e *execution) appendEmbedding(buffer []byte, index int) []byte {
 }
 
 func appendError(buffer []byte, message string) []byte {
-	buffer = executionlog.AppendJSONString(append(buffer, `{"error":{"message":`...), message)
+	buffer = jsonencode.AppendString(append(buffer, `{"error":{"message":`...), message)
 	return append(buffer, `,"type":"invalid_request_error","param":null,"code":"invalid_request"}}`...)
 }

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/base/jsonencode"
 	"github.com/floorguard/floorguard/internal/base/prefetch"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/worker/core"
@@ -80,7 +81,7 @@ func New(config Config, host *core.Host, recorder executionlog.Recorder) *Simula
 // AddWorker adds a simulated worker to the host.
 func (s *Simulator) AddWorker(registration protocol.Registration) *core.Worker {
 	added := &device{simulator: s, speed: newSpeedModel(&s.config, registration.Name),
-		modelJSON: executionlog.AppendJSONString(nil, registration.Model)}
+		modelJSON: jsonencode.AppendString(nil, registration.Model)}
 	var executor core.Executor = added
 	if s.config.Batching.Profile != "" {
 		added.batchServer = newBatchServer(added, int(registration.Slots))
