@@ -4,6 +4,8 @@ RELEASE_PLATFORMS := linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
 VERSION ?= $(shell git describe --tags --always --dirty)
 
 FUZZ_TIME ?= 10s
+# The seeds of each simulated scenario in `make test`. CI runs 300.
+SEEDS ?= 60
 CORE_COUNT = $$(nproc 2>/dev/null || sysctl -n hw.ncpu)
 # The tests of these two lists depend on the wall clock: they time whole clusters of processes, or nodes and sockets
 # within the test's process. The tests of all other packages give the same result on a busy machine.
@@ -11,7 +13,8 @@ PROCESS_PACKAGES = $(shell go list ./cmd/... ./test/...)
 SOCKET_PACKAGES = $(shell go list ./deploy ./benchmarks/machines $(addprefix ./internal/,base/heapmemory gateway \
 	gateway/httpserver learner learner/client net/eventloop net/pki net/transport storage/audit/remote storage/replication \
 	storage/resultstore tools/bench tools/bench/generator worker worker/backend worker/backend/httpclient))
-FAST_PACKAGES = $(filter-out $(PROCESS_PACKAGES) $(SOCKET_PACKAGES),$(shell go list ./...))
+SIMULATION_PACKAGE = $(shell go list ./internal/testing/simulation)
+FAST_PACKAGES = $(filter-out $(PROCESS_PACKAGES) $(SOCKET_PACKAGES) $(SIMULATION_PACKAGE),$(shell go list ./...))
 # The packages that share memory between goroutines. The gateway's tests also run guards, workers and a learner.
 RACE_PACKAGES ?= $(addprefix ./internal/,net/eventloop net/transport gateway gateway/httpserver guard guard/shard learner learner/client storage/replication storage/wal worker worker/backend)
 # Several packages start whole clusters, so each package that runs at once gets four cores.
@@ -27,6 +30,7 @@ build:
 # `make lint` runs go vet. The simulations allocate much and retain little.
 test:
 	@GOGC=400 go test -vet off -timeout 20m $(FAST_PACKAGES)
+	@GOGC=400 go test -vet off -timeout 20m $(SIMULATION_PACKAGE) -seeds $(SEEDS)
 
 test-timed:
 	go test -p $(PACKAGE_PARALLELISM) -timeout 10m $(SOCKET_PACKAGES)
