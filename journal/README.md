@@ -168,5 +168,7 @@ One file for each design decision: the problem, the options with their figures, 
 - [Review of assumptions about libraries and protocols](assumptions-review.md)
 - [Review of risky changes](review-of-risky-changes.md)
 - [Review of changed tests](test-changes-review.md)
+- [Review of the last changes before 0.4.0](release-review.md)
 - [Review of structure and style](style-review.md)
+- [Code review of the changes since 7300bbd](round-code-review.md)
 - [Leads that did not show again](unreproduced-leads.md)
