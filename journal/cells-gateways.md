@@ -103,6 +103,16 @@ The changed timing made the simulation find two older bugs: a retry whose key lo
 The product's largest functions are its socket writes, the log's sync and the loop's wait. After those, none has 0.3 cores. So the largest item is the count of wake-ups, and the gateways alone exceed the target.
 An idle gateway takes about 3 ms a second ([relays.md](relays.md)), which is 1.9 cores for 640. Catalogs and session heartbeats drive its 40 wake-ups a second. Fewer would delay a revocation and the detection of a silent guard, so that was not built.
 
+| Steered runs, in order | Steal in `steady`; highest in a phase | CPU µs a request: guards, gateways, all | Added | Verdict |
+|---|---|---|---|---|
+| The profiled one | 0; 0 | 752, 691, 1,687 | 14 / 37 | Passed |
+| A later build, on another guest | 37; 41% | 919, 842, 1,993 | 104 / 725 | Void, and P7 failed |
+| | 5; 21% | 757, 754, 1,771 | 17 / 52 | Passed |
+| | 29; 29% | 804, 948, 2,024 | 52 / 214 | P7 failed |
+| The same with `--flush-interval 7ms` and guards' `--coalesce-interval 4ms` | 24; 28% | 794, 913, 1,985 | 34 / 81 | P7 failed |
+
+No run missed a floor. The passes took 67 and 71% of the release's 2,505 µs. Longer intervals saved nothing at a similar steal, as expected at 14 requests/s a gateway, where no two requests share a packet. Nothing was cut.
+
 ## Why a node's packets grow from 1 to 8 cells
 
 Segments sent for a request, from `ss`, with the cells of `cells-N.yaml` at 300 requests/s each, steered, on one machine. One run each; 8 cells saturated its 6 cores, so only their idle figure is given.

@@ -31,9 +31,23 @@ A worker cannot tell a busy guard from a paused one on its own connection. It ca
 | Handshakes of up to 30 s | 3,200 | 4 to 120% of the answers each second for 20 s, with 23,000 connections |
 | The greeting | 3,200 | Still saturated, now by heartbeats on several connections: up to twice the usual answers |
 | Advice to stay while the leader answers; a standby's heartbeats go only to it | 2,400; 3,200, three runs | Recovered within 1 s; within 5 s, with no lost lease |
-| No resend after 110 ms | 3,200, three runs | The same in two. The whole machine stalled during the third |
+| No resend after 110 ms | 3,200, three runs alternated with those | The same in two. The whole machine stalled during the third |
 
 **Wrong guess: that limiting a guard's concurrent handshakes is enough.** It was not built, because the profile showed the workers' half of the handshakes waiting, and a dialer generates its keys before the guard can refuse.
+
+## With 20,000 workers
+
+12 guards, 4 shards and the emulators on 32 vCPUs. The first two rows alternated. The answers are those of 6 to 10 s after the pause began; 100,000 a second are due.
+
+| Build | Steal | Answers a second | Registrations lost by then |
+|---|---|---|---|
+| `663c033e` | 0 to 2% | 27, 22, 97 | Unknown, since no answer said so |
+| All steps but the last | 0 to 1% | 115,700, 78,200, 100,000 | 484, 1, 0 |
+| All steps, on another guest | 38, 15, 10% | 8,100, 5,000, 11,700 | 228, 248, 45 |
+
+**The handshake storm is gone, but an overload can still sustain itself.** In the last row the runs with 38 and 15% steal were saturated before the pause, and those with 15 and 10% finished at most 254 handshakes in the last phase.
+The likely cause is the heartbeats on standby connections, which is a known issue; the emulators' single threads may be saturated too. It was not profiled.
+The last step's own gain is therefore not shown, and a loss from it is not excluded: no run had it without steal.
 
 ## Leases
 
