@@ -33,6 +33,7 @@ None had to be restored.
 | The relay benchmark's worker has a slot for each input | Its figure for 10 MB is that of one part. Several parts were not timed |
 
 The load generator is unchanged, and so are the limits and seeds of the scenarios and of the existing simulation tests.
+Afterwards 7c87c018 lowered `make test` to 60 seeds of each simulation; CI still runs 300.
 
 ## Checked without a finding
 
