@@ -79,6 +79,14 @@ The runs are single, and most are void because the generators lagged. Short runs
 **No gain is shown at full size.** The steal differed between the builds at 35%. On 20 cores the new build's bad runs missed more floors than the old one's. Only the last two runs of each were alternated on one host, and the cause was not isolated.
 With the closes deferred, connections that are not yet accepted wait longer, which may be that cause when an overload does not end.
 
+## Other overloads
+
+| Load, on 8 cores | Result of three runs |
+|---|---|
+| 4,000 best-effort requests a second on one gateway | No in-floor request late; 4,004 to 4,020 best-effort completions a second |
+| Streams at twice and five times a gateway's load | No in-floor request late and no stream cut; at least 47 tokens/s |
+| 48,000 requests a second above the floors, to three guards on one busy core | No missed floor. 100% on time with the first build, and 98.1 and 97.9% with the final one, for an unknown reason |
+
 ## What stands in the way
 
 With 20% taken, the machine has 4 to 5 idle cores, spread over all 32. Each of the largest tenant's gateways runs 60 to 66% of the time and waits for its core in the rest, so it has no reserve.
