@@ -18,7 +18,7 @@ import (
 )
 
 // releasedVersionCount is the count of cluster versions whose files are final. Raise it with each release of a new one.
-const releasedVersionCount = 0
+const releasedVersionCount = 1
 
 // sampleCount is the count of values of each format. The first has every field set, and the others about half.
 const sampleCount = 4
