@@ -163,6 +163,7 @@ One file for each design decision: the problem, the options with their figures, 
 
 ## Reviews and independent checks
 
+- [The independent check of 0.4.0](release-check.md)
 - [The independent check](independent-check.md)
 - [The last check of recorded histories for 0.3.1](final-history-check.md)
 - [Review of assumptions about libraries and protocols](assumptions-review.md)
