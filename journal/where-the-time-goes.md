@@ -79,9 +79,69 @@ was 73% busy on the busiest gateway's machine.
 
 One ordinary gateway machine had 2% of the requests and 25% of the slowest. The three busiest gateways had 33% and 29%, so more work was no cause. Guard faults were none either: 27% of the faster half was as near to one.
 
+## Second table
+
+`4eaedba0`, alternated with the release `7300bbd` on another 85 machines, in this order. Of 93, the 8 with the most steal under the bare chain were left out, and those with the least got the busiest gateways and the guards.
+Each build used its own generator and checker. **Every run failed P7.** P2 to P6 held in all.
+
+| Run | Build | `peak`: added; CPU µs | Completed in `peak`; in the worst phase at full load | On time, from `peak` on | Missed floors | Most steal on a gateway machine |
+|---|---|---|---|---|---|---|
+| 11 | `7300bbd` | 40 / 278; 1,008 | 180,000; 179,000 | 97.6 to 99.9% | 1, as killed gateways returned | 50% |
+| 12 | `4eaedba0` | 43 / 150; 1,062 | 177,000; 176,000 | 98.1 to 99.999% | 1: `guard_unavailable` from a gateway with 61% steal | 64% |
+| 13 | **The limit:** the bare chain | 46 / 381; 743 | | | | 61% over `peak` |
+| 14 | `7300bbd` | 48 / 288; 975 | 179,000; 178,000 | 96.6 to 98.9% | 2, as killed gateways returned | 60% |
+| 15 | `4eaedba0`; a generator lagged | 53 / 835; 1,025 | 177,000; 160,000 | 94.2 to 99.9% | 8. The three that were read are resets on a busy gateway with 46% steal | 67% |
+| 16 | `7300bbd`; a generator lagged | 49 / 412; 972 | 177,000; 177,000 | 97.5 to 99.2% | 17, in `peak` | 72% |
+| 17 | `4eaedba0` | 43 / 294; 1,051 | 179,000; 158,000 | 95.4 to 99.999% | 0 | 62% |
+
+The builds' latencies cannot be told apart, from each other or from the chain. The new one costs 5 to 8% more CPU time, and twice shed 11 to 12% of a phase with faults, which the release never did. That was not traced.
+
+| `peak`, runs 12, 15 and 17, in ms | Typical | At p90 | Slowest 1% |
+|---|---|---|---|
+| The generator's lag, and client to gateway | 2.9, 3.6, 2.8 | 6, 24, 7 | 14, 1,129, 78 |
+| In the gateway: its socket, and both flushes | 3.9, 4.7, 3.7 | 7, 12, 6 | 10, 6, 53 |
+| To the leader and back | 12.2, 15.3, 12.7 | 23, 48, 20 | 47, 22, 101 |
+| Of each trip, decide: p50, p90, p99 of the batches | 0.3, 0.4, 0.4 | 0.9, 1.2, 0.9 | 2.9, 3.5, 2.8 |
+| And commit | 2.9, 3.3, 3.0 | 4.7, 6.8, 5.8 | 7.9, 13.2, 7.9 |
+| To the worker and back | 9.7, 9.9, 8.2 | 23, 48, 18 | 72, 16, 156 |
+| The leader's and the worker's queues | 0.1, 0.3, 0 | 0.6, 0.6, 0.4 | 1, 1, 4 |
+| The outcome's trip and commit | 10.3, 14.7, 11.9 | 14, 16, 14 | 27, 16, 28 |
+| Gateway to client | 3.8, 4.8, 3.6 | 8, 25, 9 | 13, 919, 41 |
+| **Total** | **43, 53, 43** | **81, 174, 74** | **184, 2,108, 461** |
+
+| `peak` | Run 12 | Run 15 | Run 17 |
+|---|---|---|---|
+| Gateway machines' p50: half, 90%, last | 35, 58, 67 | 49, 66, 200 | 38, 52, 63 |
+| Their p99 | 112, 172, 230 | 676, 1,196, 1,677 | 109, 336, 704 |
+| Their time, %: computing, sending, disk, stolen, idle | 11, 32, 0, 9, 49 | 11, 31, 0, 12, 48 | 11, 31, 0, 10, 48 |
+| The guards' | 10, 23, 1, 7, 59 | 9, 21, 1, 14, 55 | 9, 22, 1, 9, 59 |
+| The workers' | 16, 29, 0, 15, 40 | 17, 28, 0, 15, 41 | 17, 28, 0, 12, 43 |
+| The slowest 1% | 819 | 822 | 826 |
+| With steal on the client's, gateway's, worker's, leader's machine | 3, 357, 262, 27 | 816, 5, 0, 0 | 3, 753, 58, 0 |
+| Waiting for a slot; busy cores; none of these | 7; 2; 161 | 1; 0; 0 | 11; 1; 0 |
+
+## What stands in the way of twice the limit
+
+Against the measured limit, nothing: the median is 0.9 to 1.2 times the bare chain's, and CPU time 1.4 times. Twice the computed limit would be a median of 28 ms, and three things prevent it.
+
+1. **Packets wait at each end of the tunnel.** A request crosses its gateway's interface eight times. A crossing takes 1.2 ms when idle and about 4 at the peak, when the tunnel uses a quarter of all cores.
+   The chain, which does nothing else, goes from 15 ms at a tenth of the load to 30 to 36 at half and 46 to 47 at the peak. All of the leader's work, commits included, is 9 of 46 ms.
+2. **The crossings and most packets are required.** Two crossings would go with a response before the outcome's commit, which breaks P4 and P6. Of a gateway's 7.5 packets, about 4 are the request's own four messages.
+   Most others are acknowledgements that Linux sends after 40 ms (derived, not captured). HTTP/2 clients lower the count to 5.2, but their one run at the peak was not faster, at 19% steal.
+   Datagrams to the workers would save about one more (estimated), and were not built.
+3. **The tail is the hosts'.** In the four runs with a table, 79 to 100% of the slowest 1% had 20% of steal or more on a machine of their worst hop, against 19 to 24% of the faster half. Steal moves between machines
+   within minutes, and a client that stays on one gateway cannot avoid it. The chain's own p99.9 was 329 to 1,267 ms, so with a deadline of 300 it would fail P7 on these machines too.
+
+A pass therefore needs machines without such steal, or a balancer that follows the gateways' weights and clients that are not starved themselves. Neither was run at this size.
+
 ## Power loss
 
-Run 9, at 180,000 requests/s. The guards' unsynced writes were dropped, and their connections were not closed.
+At 180,000 requests/s, the guards' unsynced writes were dropped, and their connections were not closed.
+
+In run 18, with `4eaedba0`, the leader of shard 0 lost power for 5 s. It had a successor after about 70 ms, and was ready 1.1 s after its start. The checker was not told of the fault. No floor was missed, no client got
+`guard_unavailable`, and P1 to P6 held over 8.67M acknowledged decisions. **P7 failed**, with 98.8% on time: the worst second came 8 s before the loss, and 99% of the slowest traces had steal.
+
+Run 9 had `663c033e`, and two losses:
 
 | Loss | Result |
 |---|---|
@@ -119,6 +179,8 @@ retransmissions, and it accepted a connection for each request. [packet-limited-
 | 6b | No pacing in gateways and guards, 20 s | 54 / 232, with up to 52% steal on a guard. P7 failed |
 | 7 | `--routing direct`, 20 s | 50 / 168. P7 failed |
 | 8, 9 | The push and the power loss | Above |
+| 10 | The bare chain on the second set, before any machine was left out | 52 / 244 |
+| 11 to 18 | The second table, and the last power loss | Above |
 
 ## Wrong guesses
 
