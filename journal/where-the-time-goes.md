@@ -129,7 +129,7 @@ Against the measured limit, nothing: the median is 0.9 to 1.2 times the bare cha
 2. **The crossings and most packets are required.** Two crossings would go with a response before the outcome's commit, which breaks P4 and P6. Of a gateway's 7.5 packets, about 4 are the request's own four messages.
    Most others are acknowledgements that Linux sends after 40 ms (derived, not captured). HTTP/2 clients lower the count to 5.2, but their one run at the peak was not faster, at 19% steal.
    Datagrams to the workers would save about one more (estimated), and were not built.
-3. **The tail is the hosts'.** In the four runs with a table, 79 to 100% of the slowest 1% had 20% of steal or more on a machine of their worst hop, against 19 to 24% of the faster half. Steal moves between machines
+3. **The tail is the hosts'.** In the four runs with a table, 79 to 100% of the slowest 1% had 20% of steal or more on a machine of their worst hop, against 24 and 19% of the faster half in runs 4 and 12. Steal moves between machines
    within minutes, and a client that stays on one gateway cannot avoid it. The chain's own p99.9 was 329 to 1,267 ms, so with a deadline of 300 it would fail P7 on these machines too.
 
 A pass therefore needs machines without such steal, or a balancer that follows the gateways' weights and clients that are not starved themselves. Neither was run at this size.
