@@ -78,6 +78,8 @@ One file for each design decision: the problem, the options with their figures, 
 - [Dividing a model's slots among shards](allotments.md)
 - [Budgets for prompts on a batching server](prompt-budgets.md)
 - [Placement by prefix](prefix-placement.md)
+- [Timings that outlive an overload](repeated-timings.md)
+- [A conforming burst is not preempted](protected-bursts.md)
 - [Token floors beside three simpler designs](token-baselines.md)
 - [A request for a worker that has just failed](worker-failure.md)
 - [Measuring a request without a tokenizer](request-size.md)

@@ -79,6 +79,15 @@ The runs are single, and most are void because the generators lagged. Short runs
 **No gain is shown at full size.** The steal differed between the builds at 35%. On 20 cores the new build's bad runs missed more floors than the old one's. Only the last two runs of each were alternated on one host, and the cause was not isolated.
 With the closes deferred, connections that are not yet accepted wait longer, which may be that cause when an overload does not end.
 
+The 20-core scenario was then alternated four times on one host, with the frozen code. It shows no regression, and no clear gain. Every run failed P7.
+
+| Build | Steal, % | Missed floors | On time at the peak, % | Added p99, ms |
+|---|---|---|---|---|
+| `663c033e` | 3.4, 2.9, 0, 0 | 343, 132, 0, 0 | 48, 60, 98.3, 90.1 | 11,448, 4,231, 341, 3,385 |
+| `53bf2105` | 1.9, 0, 0, 0 | 201, 0, 0, 0 | 47, 94.9, 92.9, 94.3 | 5,689, 577, 652, 499 |
+
+The generators lagged in the three runs with steal.
+
 ## Other overloads
 
 | Load, on 8 cores | Result of three runs |

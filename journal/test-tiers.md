@@ -16,3 +16,8 @@
 
 `GOGC` was not measured apart from the machine's load. The tier passed in all three runs, and at a load average of about 30 on 32 cores.
 The simulation takes 194 s of the last run. With an empty build cache the goal of 5 minutes is missed.
+
+## Seeds
+
+By the end of the round the simulation had eleven scenarios of 300 seeds, and took 6.5 minutes alone on two busy cores. `make test` now runs 60 seeds of each, in 2.3 minutes there, and `.ci/run` passes `SEEDS=300`.
+So the option that was rejected above applies only to the local command: CI runs every seed that it ran before.
