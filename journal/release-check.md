@@ -101,12 +101,42 @@ One run of 44 s (seed 2, failed by a wrong rule), the defective builds below, an
 | For up to 2 s after a partition of a gateway or worker heals, a few requests between them are late, although both pass `/readyz` | The ticket waits for their link or its trial; probably TCP's retransmission timer, which was not measured | Open. It stayed within each contract's 0.1% |
 | **P1, P4.** The leader of a shard and of the control group was cut off from five other guards and four gateways, for 2.7 s. One of those gateways answered 239 requests with `guard_unavailable`, among them 2 new requests of contracts (seed 26) | Not confirmed. Probably that gateway reached the other cell only through guards that were cut off from its leader, and did not use the three that were not | **Open.** It was seen once, after the freeze, and has no test |
 | A conforming request that is assigned to a worker up to 0.5 s after that was cut off can wait until the partition ends, 3 s in these runs | Not found. Its body may have been sent, which forbids moving it | Open. One such request is 0.11% of the smallest contract (seed 21) |
-| Without a shared store, a drained worker had not exited after 45 s and after 70 s (seeds 11 and 21), with a retention of 30 s. Every result of its last minute had reached a client, at least in part | Not found. Both followed the kill of all guards, and an interrupted reader restarts the retention | Open. The docs allow 30 minutes |
-| As an outage of the guards ends, `guard_unavailable` took up to 1.2 s instead of 1 s, and twice a complete row of `report` lacked one request that its client measured as late | The cores were busy or saturated, and the client's own timer lagged by 20 to 90 ms. Whether the gateway or the client was late is unproven | Open |
+| Without a shared store, a drained worker had not exited after 45 s and after 70 s (seeds 11 and 21), with a retention of 30 s. Every result of its last minute had reached a client, at least in part | [The retention's minimum of 1 minute, and its restart](#the-drained-workers) | By design, and within the manual's 30 minutes. The worker's README now states the minimum |
+| As an outage of the guards ends, `guard_unavailable` took up to 1.2 s instead of 1 s | The cores were busy or saturated, and the client's own timer lagged by 20 to 90 ms. Whether the gateway or the client was late is unproven | Open |
+| Twice, as an outage of the guards ended, a complete row of `report` lacked requests that their clients measured as late (seeds 21 and 24, both void) | [Mostly the client's lag](#the-two-rows-of-report) | No wrong count was found. For three of four requests, the records cannot exclude one |
 
 **The earlier unexplained bill,** of a keyless HTTP/2 request that a starved client had cancelled, has a likely cause, although its own record was not examined. Go's client writes `RST_STREAM` from another goroutine, after the cancelled call has returned.
 A frame scanner on the client's sockets showed that write up to 196 ms after the cancellation. On saturated cores, content for 57 of 1,344 such requests still arrived, 10 times before the reset was written; otherwise for 7 to 13 of about 700, at most 7 ms after it.
 Every billed HTTP/2 request whose client read nothing had such content on the wire, which the billing rules count as delivered.
+
+### The two rows of `report`
+
+The checker requires a miss for each response that ended over 100 ms after its deadline, here 400 ms. Seed 21 had one such request. Seed 24 had three; its row's two misses were other requests, streams with logged first tokens at 406 and 411 ms.
+All four were unary and logged as on time, so the worker's report of a stream's first token plays no part. A gateway counts such a request as late if it finishes the response after the deadline, but does not record that time. Times are in ms from the arrival:
+
+| Seed, ticket | Outcome logged | A client had output of that entry from that gateway | Client read the head | Client had parsed the body | Checker's end time |
+|---|---|---|---|---|---|
+| 21, `2-9210` | 370 | 407 | 407 | 407 | 580 |
+| 24, `1-29781` | 328 | 435 | 435 | 435 | 575 |
+| 24, `1-29805` | 370 | 398 | 660 | 660 | 660 |
+| 24, `1-29908` | 369 | 424 | 510 | 648 | 648 |
+
+- In the first two, 173 and 140 ms passed inside the client after it had parsed the whole body: the checker takes its end time after `Body.Close`. Without them, both are within its 100 ms.
+- In the other two, the same gateway had delivered the ends of streams whose outcomes have the same log time, 262 and 86 ms before the client read the head.
+- The client was stalled. Within 200 ms of those deadlines it sent requests up to 294 ms (seed 21) and 224 ms (seed 24) behind its schedule, which voided both runs. It read first tokens a median of 45 and 58 ms after their logged times, and up to 297 and 281 ms.
+
+So the gateway of `1-29805` had the outcome before the deadline. For the others, the upper bound is 7 to 35 ms after it, which is less than that median lag: consistent with the rows, but no proof.
+A gateway takes its time before the socket write, so no row includes a delay in or after that write. `TestCountsListALateResponseUnlessTheLogShowsItAsLate` covers a delay before it.
+
+### The drained workers
+
+Both logged that they were waiting for results, and both goroutine dumps show that wait. The checker's limits assumed a retention of 30 s. But an unfetched stream, and any result after a read, is kept for at least 1 minute, so that a gateway can finish reading it.
+If a reader's connection closes before its acknowledgement, the retention begins again when it would have ended. `TestShortRetentionOfAStreamOrAReadResultLastsAMinute` shows 30 s for an unread response, 60 s for an unread stream, and 120 s after a lost acknowledgement.
+
+- **Seed 11** waited 45 s, which is under the minimum. Its request records were not kept.
+- **Seed 21** needs the restart. The probable result is `2-7878`: it was fetched 65 ms before its worker was cut off for about 7 s, and a gateway acknowledges only after its report of the delivery is committed. The worker would then have exited 97 s after SIGTERM, and was killed at 70 s. No log names the result, so this is inferred.
+
+The minimum has no effect at the default of 10 minutes, and removing it would expire results during a transfer, so the product is unchanged.
 
 ## Planted violations
 
@@ -175,5 +205,5 @@ Rules that were wrong at first, and were changed after a run had failed on them:
 - A partition that keeps a majority of guards together cuts every worker off from it, so its shortfall is true.
 - A keyed client stopped after a retry's 429, although the attempt that it had left was admitted later, and a hedge did not retry. Those clients were absent; they now return.
 - A stream counted as late although its hedge was on time, and a credit as unexplained although its gateway died about 70 ms after the outcome.
-- A drained worker got 45 s to exit, but may wait for `--result-retention` after an election; it now gets 70 s. Seed 21 exceeded that too, so the election is not the whole reason.
+- A drained worker got 45 s to exit, but may wait for `--result-retention` after an election; it now gets 70 s. That is still [too short](#the-drained-workers), and seed 21 exceeded it.
 - Excuses were added for a paused gateway's windows, aborted large responses, answers within 1.3 s on saturated cores, one stall in a learner fault, `max_concurrency` reached during a wait, and adjacent windows in `status`. None was added after the freeze.

@@ -350,6 +350,39 @@ func TestRetentionRestartsWhenASlowReaderLosesItsSession(t *testing.T) {
 	require.False(t, f.host.HasResultWithinRetention())
 }
 
+// A stopping worker waits for as long as HasResultWithinRetention holds.
+func TestShortRetentionOfAStreamOrAReadResultLastsAMinute(t *testing.T) {
+	for name, test := range map[string]struct {
+		isStream, hasLostAck bool
+		expectedRetention    time.Duration
+	}{
+		"unread response":        {expectedRetention: 30 * time.Second},
+		"unread stream":          {isStream: true, expectedRetention: time.Minute},
+		"read whose Ack is lost": {hasLostAck: true, expectedRetention: 2 * time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			limits := core.NewDefaultLimits()
+			limits.ResultRetention = 30 * time.Second
+			f := newFixture(limits, 1, 0)
+			f.sendDispatch(1, func(d *protocol.Dispatch) { d.Stream = test.isStream })
+			if test.isStream {
+				f.host.Emit(f.now, f.jobs[1], []byte("a"), core.Tokens{})
+			}
+			f.completeJob(1)
+			if test.hasLostAck {
+				lost := workertest.NewReplies().Session
+				f.readBlock(lost, 0)
+				lost.Close()
+			}
+			for range test.expectedRetention / time.Second {
+				require.True(t, f.host.HasResultWithinRetention())
+				f.advanceTime(time.Second)
+			}
+			require.False(t, f.host.HasResultWithinRetention())
+		})
+	}
+}
+
 func TestSlowReaderContinuesOnTheNextProcess(t *testing.T) {
 	limits := core.NewDefaultLimits()
 	f, restarted := newFixture(limits, 1, 0), newFixture(limits, 1, 0)
