@@ -29,6 +29,7 @@ A shard's report is exact only if every gateway says, for every second, that it 
 
 A gateway dials its cell's guards and one fallback. Dialing the fallback only on demand was rejected on paper: silence takes 310 ms to notice, so the loss of a cell's guards would break other tenants' deadlines.
 In the first version a session tested its routes in order, and reached the fallback after over 150 ms. A session with another cell now tests it in the first round.
+If none of these guards reaches another cell's leader, the gateway [dials that shard's replicas](bugs/partial-partition-hides-another-cell.md).
 
 ## Packets
 

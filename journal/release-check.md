@@ -99,7 +99,7 @@ One run of 44 s (seed 2, failed by a wrong rule), the defective builds below, an
 | A stream whose first token reached its client in 14 ms was logged with 593 ms, and `report` counted it as late: 7 to 18 rows of each history | If the worker reported the outcome, the first token's time was computed back from the time of the log entry | Fixed in `eca4e9aa` |
 | When a process of many workers failed, requests on healthy gateways waited up to 870 ms beside idle workers: 17 of a contract's 8,660 were late | A returned ticket went to the same address three times, so the leader took its gateway for cut off, and deferred all its tickets | Fixed in `50f9b303` |
 | For up to 2 s after a partition of a gateway or worker heals, a few requests between them are late, although both pass `/readyz` | The ticket waits for their link or its trial; probably TCP's retransmission timer, which was not measured | Open. It stayed within each contract's 0.1% |
-| **P1, P4.** The leader of a shard and of the control group was cut off from five other guards and four gateways, for 2.7 s. One of those gateways answered 239 requests with `guard_unavailable`, among them 2 new requests of contracts (seed 26) | Not confirmed. Probably that gateway reached the other cell only through guards that were cut off from its leader, and did not use the three that were not | **Open.** It was seen once, after the freeze, and has no test |
+| **P1, P4.** The leader of a shard and of the control group was cut off from five other guards and four gateways, for 2.7 s. One of those gateways answered 239 requests with `guard_unavailable`, among them 2 new requests of contracts (seed 26) | That gateway had dialed only guards that were cut off from the leader | [Fixed](bugs/partial-partition-hides-another-cell.md) after the check, with a simulation test. The table's runs are from before the fix |
 | A conforming request that is assigned to a worker up to 0.5 s after that was cut off can wait until the partition ends, 3 s in these runs | Not found. Its body may have been sent, which forbids moving it | Open. One such request is 0.11% of the smallest contract (seed 21) |
 | Without a shared store, a drained worker had not exited after 45 s and after 70 s (seeds 11 and 21), with a retention of 30 s. Every result of its last minute had reached a client, at least in part | [The retention's minimum of 1 minute, and its restart](#the-drained-workers) | By design, and within the manual's 30 minutes. The worker's README now states the minimum |
 | As an outage of the guards ends, `guard_unavailable` took up to 1.2 s instead of 1 s | The cores were busy or saturated, and the client's own timer lagged by 20 to 90 ms. Whether the gateway or the client was late is unproven | Open |

@@ -191,6 +191,39 @@ func TestLossOfTheCellsGuardsDelaysOtherTenantsBriefly(t *testing.T) {
 	}
 }
 
+func TestReplicasOfAnotherCellAreDialedOnlyWhileNoRouteReachesItsLeader(t *testing.T) {
+	h := newCellHarness(t)
+	usualMembers := h.listDialedMembers()
+	require.NotContains(t, usualMembers, protocol.MemberID(1))
+	for _, guard := range h.Guards.routes.guards {
+		h.unacknowledging[guard] = true
+	}
+	request := h.submit(newRequest(assuredTenant))
+	h.runFor(200 * time.Millisecond)
+	require.ElementsMatch(t, usualMembers, h.listDialedMembers(), "an election must cause no dial")
+
+	h.runFor(200 * time.Millisecond)
+	require.True(t, slices.ContainsFunc(h.batches, func(batch sentBatch) bool {
+		return len(batch.Attempts) > 0 && !h.unacknowledging[batch.guard]
+	}))
+
+	clear(h.unacknowledging)
+	h.update(request, protocol.Update{State: protocol.StateRefused})
+	h.runFor(replicaRetention + time.Second)
+	assert.ElementsMatch(t, usualMembers, h.listDialedMembers())
+}
+
+func TestLeaderThatOnlyCommitsSlowlyCausesNoDial(t *testing.T) {
+	h := newCellHarness(t)
+	usualMembers := h.listDialedMembers()
+	for _, guard := range h.Guards.routes.guards {
+		h.echoDelays[guard] = 5 * time.Millisecond
+	}
+	h.submit(newRequest(assuredTenant))
+	h.runFor(900 * time.Millisecond)
+	assert.ElementsMatch(t, usualMembers, h.listDialedMembers())
+}
+
 func TestOutageOfAllGuardsKeepsDialsBounded(t *testing.T) {
 	h := newCellHarness(t)
 	var members []protocol.MemberID

@@ -84,7 +84,7 @@ type Guard struct {
 	// isInCell holds for the replicas of the cell's shard, and for all guards with one shard or RouteDirect.
 	isDialed, isInCell, isFallback bool
 	// These are uptimes: when it was last dialed or usable, when it was replaced as a fallback, and until when
-	// listReplicas needs it.
+	// dialReplicas needs it.
 	usableAt, replacedAt, neededUntil time.Duration
 	// pingedAt is the time of the last Ping; answeredPing is that of the last one answered.
 	pingedAt, answeredPing time.Duration

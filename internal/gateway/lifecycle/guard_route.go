@@ -20,6 +20,9 @@ const (
 	roundTripMultiple         = 3
 	// maxDoublings bounds the growth of that timeout after each move, and of the routes tested in each round.
 	maxDoublings = 2
+	// roundsBeforeReplicas is the count of rounds of echo requests after which the shard's replicas are dialed.
+	// These rounds test all the cell's guards, and outlast a usual election.
+	roundsBeforeReplicas = 3
 	// retryMultiple is the least count of retry intervals between two rounds of echo requests, or two
 	// refused sessions, so that the leader's packet budget bounds them too.
 	retryMultiple = 8
@@ -194,6 +197,10 @@ func (g *GuardClient) testRoutes(s *shardState) {
 	if rounds.count == 0 {
 		s.route.search.restart(g.uptime)
 		rounds.pingedAt = g.now
+	}
+	// A leader keeps its term while it reaches a majority of its replicas, and these may be the only routes to it.
+	if rounds.count >= roundsBeforeReplicas && rounds.routeAliveAt < rounds.lastAt {
+		g.dialReplicas(s.id)
 	}
 	others := slices.DeleteFunc(
 		g.routes.listRoutes(s, g.uptime),

@@ -9,9 +9,9 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
-// With several shards, a gateway dials the guards of its cell and a few fallbacks, whatever the size of the cluster
-// and whichever guards fail. A fallback is connected in advance, so that the loss of all the cell's guards delays no
-// tenant of another cell.
+// With several shards, a gateway dials the guards of its cell and a few fallbacks, whatever the size of the
+// cluster. A fallback is connected in advance, so that the loss of all the cell's guards delays no tenant of another
+// cell. Another shard's replicas are dialed only while its leader does not answer.
 
 const (
 	// discoveryDelay lets the configured guards name their member IDs before the
@@ -22,7 +22,7 @@ const (
 	minUsableGuards, initialFallbackCount = 2, 5
 	// An unusable fallback is replaced after a timeout, which doubles within these limits until one is usable.
 	minFallbackTimeout, maxFallbackTimeout = time.Second, 8 * time.Second
-	// replicaRetention is how long the replicas of a shard stay dialed after a protocol.RedirectQuery.
+	// replicaRetention is how long the replicas of a shard stay dialed after dialReplicas.
 	replicaRetention = 10 * time.Second
 )
 
@@ -178,8 +178,8 @@ func (g *GuardClient) selectFallbacks(candidates []*Guard) {
 	}
 }
 
-// listReplicas returns the responsive guards that host the shard, and dials its other ones.
-func (g *GuardClient) listReplicas(shard protocol.ShardID) (replicas []*Guard) {
+// dialReplicas keeps the guards that host the shard dialed for replicaRetention, and returns the responsive ones.
+func (g *GuardClient) dialReplicas(shard protocol.ShardID) (replicas []*Guard) {
 	for _, guard := range g.set.known {
 		if !slices.Contains(g.catalog.Shards[shard].Replicas, guard.member) {
 			continue
@@ -198,7 +198,7 @@ func (g *GuardClient) listReplicas(shard protocol.ShardID) (replicas []*Guard) {
 func (g *GuardClient) sendReplicaQueries(s *shardState) {
 	for queries := range slices.Chunk(s.replicaQueries, protocol.MaxBatchItems) {
 		request := &protocol.RedirectRequest{Shard: s.id, Gateway: g.config.Incarnation, Queries: queries}
-		for _, guard := range g.listReplicas(s.id) {
+		for _, guard := range g.dialReplicas(s.id) {
 			g.output.SendToGuard(guard, protocol.FrameRedirectRequest, request)
 		}
 	}

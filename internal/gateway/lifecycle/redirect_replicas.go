@@ -30,7 +30,7 @@ func (d *redirector) queueReplicaQuery(request *Request) {
 	s := request.owner
 	if (!s.session.isOpen() || s.session.isStalled()) && request.phase == phaseUndecided && request.Kind != KindUsage &&
 		d.now >= request.redirect.nextReplicaQueryAt && d.catalog.Ownerships.IsFormerOwner(request.Attempt.Tenant, s.id) &&
-		len(d.guards.listReplicas(s.id)) > 0 {
+		len(d.guards.dialReplicas(s.id)) > 0 {
 		request.redirect.nextReplicaQueryAt = d.now + replicaQueryInterval
 		s.replicaQueries = append(s.replicaQueries, newRedirectQuery(request))
 	}

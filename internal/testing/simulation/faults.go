@@ -35,6 +35,10 @@ func (s *simulation) startFaults() {
 		s.scheduleExternal(s.drawDuration(3*time.Second, 4*time.Second), s.startRouteFault)
 		return
 	}
+	if s.HasRelayPartition {
+		s.scheduleExternal(s.drawDuration(3*time.Second, 4*time.Second), s.startRelayPartition)
+		return
+	}
 	if s.HasZoneLoss {
 		s.startZoneLoss()
 		s.startStalls()

@@ -80,6 +80,8 @@ type Scenario struct {
 	MaxStall    time.Duration
 	// RouteFault, unless NoRouteFault, replaces all faults too.
 	RouteFault RouteFault
+	// HasRelayPartition replaces all faults with that of DrawRelayPartitionScenario.
+	HasRelayPartition bool
 	// GatewayOutage, unless 0, is the duration of one pause or isolation of all gateways but the first.
 	GatewayOutage time.Duration
 	// LeaderFailureAt, unless 0, is when the first shard's leader is paused; see DrawElectionScenario.

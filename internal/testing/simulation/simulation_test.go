@@ -123,6 +123,11 @@ func TestZoneLossWithManyCellsMissesNoFloor(t *testing.T) {
 	assert.Greater(t, total.FloorAttempts, total.Requests/3)
 }
 
+func TestLeaderThatOnlyItsReplicasReachMissesNoFloor(t *testing.T) {
+	total := runLargeSeeds(t, simulation.DrawRelayPartitionScenario)
+	assert.Greater(t, total.FloorAttempts, total.Requests/3)
+}
+
 func TestWorkerWithAnyRouteToControlKeepsItsLease(t *testing.T) {
 	runLargeSeeds(t, simulation.DrawRouteFaultScenario)
 }
