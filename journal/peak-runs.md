@@ -237,3 +237,19 @@ A generator costs 31 to 41 µs a request there, so it needs 12 of the 32 cores.
 The last two also had two `silent_ticket` flags each, which a smaller reproduction traced to the generator's retries in the drain. One run after that fix passed, at up to 1% steal: 100% on time, an added first-token p99 of 56 to 143 ms, and a gap p99 of 103 to 154 ms.
 
 The first eviction grows each replica's heap by 55 MB at once, and raised the p99 to 160 to 900 ms on 3 cores; later ones to 70 to 250. Pacing `heapmemory`'s population gained nothing there, where it may not have been active.
+
+## The frozen 0.4.0 beside 0.3.1
+
+Each version's own `corvane.yaml`, at full length, alternately on one idle 32-core machine. No run missed a floor. Ranges are over the four phases at the peak.
+
+| Build | Steal | Verdict | On time, % | Completed, thousands/s | Added p50 / p99 in `peak` | Gateway; guard µs in `peak` |
+|---|---|---|---|---|---|---|
+| `7300bbd` | 2.9% | P7 failed | 90.5 to 98.3 | 166 to 174 | 104 / 880 | 54; 28 |
+| `af7ba7ad` | 2.2% | Passed | 99.90 to 100 | **122 to 170** | 41 / 85 | 60; 25 |
+| `7300bbd` | 0.7% | Passed | 99.91 to 100 | 179 to 180 | 38 / 130 | 58; 24 |
+| `af7ba7ad` | 0.1% | Passed | 99.99 to 100 | 175 to 180 | 32 / 63 | 59; 26 |
+| `7300bbd` | 0.3% | Passed | 100 | 180 | 28 / 68 | 55; 24 |
+| `af7ba7ad` | 0.3% | Passed | 99.998 to 100 | 172 to 180 | 30 / 58 | 58; 27 |
+
+Under steal, 0.4.0 keeps the deadlines by shedding best-effort work, where 0.3.1 serves it and is late. Without steal its p50 is no lower, its p99 in the fault phases is higher (70 to 88 ms against 49 to 68), and it uses about 7% more CPU time.
+Three earlier runs of `e39ed375`'s code had one pass (2 to 4% steal), one failure of P7 for one contract (0 to 1%), and one collapse with 2,680 missed floors (17 to 30%, void). No run of the frozen code had that much steal.
