@@ -207,3 +207,25 @@ Rules that were wrong at first, and were changed after a run had failed on them:
 - A stream counted as late although its hedge was on time, and a credit as unexplained although its gateway died about 70 ms after the outcome.
 - A drained worker got 45 s to exit, but may wait for `--result-retention` after an election; it now gets 70 s. That is still [too short](#the-drained-workers), and seed 21 exceeded it.
 - Excuses were added for a paused gateway's windows, aborted large responses, answers within 1.3 s on saturated cores, one stall in a learner fault, `max_concurrency` reached during a wait, and adjacent windows in `status`. None was added after the freeze.
+
+## After the partition's fix
+
+Two more runs, on `d17cb865`, beside other load. Only the fix of a [long join](bugs/join-of-many-rows-stalls-worker.md) followed.
+
+| Seed | Tickets | Faults | Lag p99.9, max | Verdict |
+|---|---|---|---|---|
+| 26 | 81,716 | 126 | 33, 121 ms | **Failed:** two `guard_unavailable` after 1,109 ms, without a majority, while the generator lagged by 61 ms. No missed floor |
+| 31 | 88,929 | 130 | 30, 201 ms | Passed |
+
+Together they checked 53,862 requests for P1, 58,795 for P7, 3,447 for P8, 25,406 for P10 and 22,593 for token floors, with no violation. No result was lost, run twice or billed wrongly.
+
+## Earlier testers' reproductions
+
+108 scripts ran on the frozen code, about 40 of them before the partition's fix. 104 passed, the six that need Ollama with `--allow-shared-cache`.
+
+| The other four | Why |
+|---|---|
+| The downgrade to 0.2.0 | Withdrawn |
+| A large chunked response | The long join above; it passes with that fix |
+| A gateway that is cut off at its start | It now finds the guards that it saved. A copy that deletes those passes |
+| A long partition of a gateway | Its relays no longer cut the gateway off, which dials the catalog's addresses. Not checked |

@@ -33,7 +33,7 @@ func appendInSteps(output []byte, text string) []byte {
 	for ; len(text) > maxCopyBytes; text = text[maxCopyBytes:] {
 		output = appendStep(output, text[:maxCopyBytes])
 	}
-	return append(output, text...)
+	return appendStep(output, text)
 }
 
 // appendStep is a call, at whose entry the runtime can preempt the goroutine. A yield would wake another thread.
