@@ -130,3 +130,8 @@ and above that a process's eight workers go to different cells. Giving each proc
 
 **Guards.** An idle guard sends 440 segments a second to its peers with 1 cell, and 1,310 with 8, mostly pings. At the series' 3,000 requests/s a cell, that computes to 1.7 of the 7.4 added segments, in both directions;
 at 60,000/s it is 0.09. Pinging distant guards less often was not built, because relays are chosen from every peer's last three pongs. The other 5.7 were not traced: these runs did not show them.
+
+## The dials of a partial partition
+
+`tenfold-nodes.yaml`, steered, alternated before and after a gateway began to dial an unreachable cell's guards (`d17cb865`), at up to 1% steal. Before: void, void, passed. After: void, passed, passed.
+The reasons for the void verdicts were not kept. No run missed a floor or a deadline. A request took 1,640 to 1,770 µs before and 1,650 to 1,700 after, so those dials cost nothing here.

@@ -81,3 +81,5 @@ and `usage` 1.5 to 4.1 s. The cause was not traced. A rollup lists each ticket t
 ## Cost
 
 1,989 lines added and 132 deleted, without tests; 0.66 µs a request on each replica and in the archiver; 3% of the sealed bytes, in an earlier run. Gateways need the guards' admin port for ranges.
+
+On the frozen code with 8 cores, the three reproductions of history, catalog and contract scale passed, once each. Ten times the log made `usage` 1.5 times as slow, and a search for a request ID no slower.

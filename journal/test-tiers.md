@@ -21,3 +21,4 @@ The simulation takes 194 s of the last run. With an empty build cache the goal o
 
 By the end of the round the simulation had eleven scenarios of 300 seeds, and took 6.5 minutes alone on two busy cores. `make test` now runs 60 seeds of each, in 2.3 minutes there, and `.ci/run` passes `SEEDS=300`.
 So the option that was rejected above applies only to the local command: CI runs every seed that it ran before.
+On two cores of a busy machine, `make test` then took 5 min 33 s in a fresh clone, with compilation, and 4 min 2 s when repeated.
