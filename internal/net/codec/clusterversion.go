@@ -3,8 +3,8 @@ package codec
 import "fmt"
 
 // ClusterVersion selects the layout of every message, log entry and snapshot, and the ledger's rules. It is 0 in
-// release 0.4.0. A node reads every version up to NewestClusterVersion, and writes the one in the cluster's catalog, so
-// releases can be mixed until `upgrade finalize` raises that.
+// release 0.4.0, and 1 in 0.4.1. A node reads every version up to NewestClusterVersion, and writes the one in the
+// cluster's catalog, so releases can be mixed until `upgrade finalize` raises that.
 //
 // No released layout or rule may change. Raise NewestClusterVersion instead, and make the change depend on
 // Coder.GetClusterVersion or record.Header.ClusterVersion. test/upgrade/next_test.go does so for a test build.
@@ -13,7 +13,7 @@ import "fmt"
 type ClusterVersion uint8
 
 // NewestClusterVersion is the highest version that this release reads and writes.
-const NewestClusterVersion ClusterVersion = 0
+const NewestClusterVersion ClusterVersion = 1
 
 // TooOldError reports a cluster, or data, of a version above NewestClusterVersion.
 type TooOldError struct{ Required ClusterVersion }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/record"
@@ -193,7 +194,7 @@ func TestOmittedFieldsRoundTrip(t *testing.T) {
 
 func TestUnknownVersionIsRefused(t *testing.T) {
 	entry := encodeSample()
-	entry[0]++
+	entry[0] += byte(codec.NewestClusterVersion) + 1 // The sample has cluster version 0.
 	_, err := new(record.Decoder).Begin(entry)
 	require.Error(t, err)
 }
