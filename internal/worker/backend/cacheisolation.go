@@ -79,6 +79,9 @@ func (b *Backend) checkCacheIsolation(ctx context.Context, p *profile, model gjs
 	switch {
 	case !isOllama && !p.usesLlamaCppServer() && model.Get("owned_by").Str != "llamacpp": // Those ignore cache_salt.
 		err := b.checkCacheSalt(ctx, p)
+		if err == nil && p.isSGLang() {
+			err = b.checkSGLangCache(ctx, p)
+		}
 		if b.config.AllowSharedCache && errors.Is(err, ErrRefused) {
 			return nil
 		}
@@ -120,6 +123,21 @@ func (b *Backend) checkCacheSalt(ctx context.Context, p *profile) error {
 		return newSharedCacheError("the server ignores cache_salt: it reused %d tokens under another salt", cachedCounts[1])
 	}
 	return nil
+}
+
+// checkSGLangCache fails for an embedding model with a prefix cache: SGLang accepts its cache_salt, and ignores it.
+func (b *Backend) checkSGLangCache(ctx context.Context, p *profile) error {
+	if p.endpoint != protocol.EndpointEmbeddings {
+		return nil
+	}
+	settings := b.fetchStatus(ctx, "/server_info")
+	if settings == "" {
+		settings = b.fetchStatus(ctx, "/get_server_info") // the name in earlier releases
+	}
+	if gjson.Get(settings, "disable_radix_cache").Bool() {
+		return nil
+	}
+	return newSharedCacheError("SGLang ignores cache_salt in embeddings, and /server_info shows no --disable-radix-cache")
 }
 
 // checkSpeculation fails unless llama.cpp uses none of sharedSpeculationTypes. No request field turns those off, and a

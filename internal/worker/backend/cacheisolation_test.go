@@ -109,3 +109,23 @@ func TestErrorThatQuotesTheRequestHidesItsSalt(t *testing.T) {
 	result, _ := f.runChat(`{}`)
 	require.Contains(t, gjson.GetBytes(result.Body, "error.message").Str, `"cache_salt":"hidden"`)
 }
+
+// serveText returns a handler that always answers with text.
+func serveText(text string) http.HandlerFunc {
+	return func(writer http.ResponseWriter, _ *http.Request) { writeFlushed(writer, text) }
+}
+
+const sglangModels = `{"data":[{"id":"m","owned_by":"sglang"}]}`
+
+func TestSGLangsEmbeddingsNeedADisabledRadixCache(t *testing.T) {
+	routes := map[string]http.HandlerFunc{
+		modelsPath: serveText(sglangModels), "/v1/chat/completions": http.NotFound, "/v1/completions": http.NotFound,
+	}
+	requireSharedCacheRefusal(t, startMock(t, nil, routes), "--disable-radix-cache")
+	routes["/server_info"] = serveText(`{"disable_radix_cache":false}`)
+	requireSharedCacheRefusal(t, startMock(t, nil, routes), "--disable-radix-cache")
+	routes["/server_info"] = serveText(`{"disable_radix_cache":true}`)
+	config := startMock(t, nil, routes)
+	config.AllowSharedCache = false
+	require.NoError(t, learnServer(t, config))
+}

@@ -88,6 +88,16 @@ func (o jsonObject) hasValue(names ...string) bool {
 	})
 }
 
+// hasString reports whether the named field is text, or a list with it.
+func (o jsonObject) hasString(name, text string) bool {
+	for _, element := range gjson.Parse(o.getField(name)).ForEach {
+		if element.Str == text {
+			return true
+		}
+	}
+	return false
+}
+
 // encodeObject sorts the members, and writes each name once and in its plain spelling.
 func (o jsonObject) encodeObject() []byte {
 	slices.SortStableFunc(o, func(a, b jsonMember) int { return strings.Compare(a.name, b.name) })

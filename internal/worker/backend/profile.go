@@ -46,7 +46,9 @@ type profile struct {
 	hasLlamaCppProperties bool
 	// hasOllamaFingerprint identifies Ollama even behind a proxy that hides /api/ps.
 	hasOllamaFingerprint bool
-	progress             progressSource
+	// owner is the owned_by of the server's first model.
+	owner    string
+	progress progressSource
 	// addsBOSToken is the result of checkBOSToken, and false on any server but llama.cpp.
 	addsBOSToken bool
 	// samplingDefaults is the JSON object of llama.cpp's values for the fields that a request omits, or "".
@@ -72,6 +74,12 @@ func (p *profile) usesLlamaCppServer() bool {
 }
 
 func (p *profile) isOllama() bool { return p.progress == progressOllama || p.hasOllamaFingerprint }
+
+func (p *profile) isVLLM() bool { return p.progress == progressVLLM || p.owner == "vllm" }
+
+func (p *profile) isSGLang() bool {
+	return p.owner == "sglang" || p.progress == progressSGLang && p.owner != "vllm"
+}
 
 // isKnownToCancelPrompts is true of llama.cpp, vLLM and SGLang, which stop a closed prompt between two batches.
 func (p *profile) isKnownToCancelPrompts() bool {
@@ -195,6 +203,7 @@ func (b *Backend) learnProfile(ctx context.Context) (*profile, error) {
 		p.samplingDefaults = b.fetchGenerationSettings(ctx).Get("params").Raw
 	}
 	models := b.fetchModels(ctx)
+	p.owner = models.Get("0.owned_by").Str
 	b.learnResponseModels(ctx, p, models)
 	return p, b.checkCacheIsolation(ctx, p, models.Get("0"))
 }

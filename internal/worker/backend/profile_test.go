@@ -134,8 +134,8 @@ func TestCancelDelayIsMeasuredWhenFirstTokensArriveTogether(t *testing.T) {
 
 func TestTokensAreCountedOverAllChoices(t *testing.T) {
 	formatEvent := func(index int, text string, prompt, completion int) string {
-		return fmt.Sprintf(`data: {"choices":[{"index":%d,"text":%q}],"usage":{"prompt_tokens":%d,"completion_tokens":%d}}`+
-			"\n\n", index, text, prompt, completion)
+		return fmt.Sprintf(`data: {"choices":[{"index":%d,"text":%q}],"usage":{"prompt_tokens":%d,"completion_tokens":%d,`+
+			`"prompt_tokens_details":{"cached_tokens":0}}}`+"\n\n", index, text, prompt, completion)
 	}
 	image := `{"type":"image_url","image_url":{"url":"data:image/png;base64,` + strings.Repeat("A", 1000) + `"}}`
 	for name, test := range map[string]struct {

@@ -34,6 +34,8 @@ type rewrittenRequest struct {
 	hasTools bool
 	// hidesTokens says that the server sends no event during the reasoning or a beam search.
 	hidesTokens bool
+	// stopsAtAbortText says that sglangAbortText is one of the tenant's own stop strings.
+	stopsAtAbortText bool
 	// ignoresClose says that the server would continue the request after its connection closed.
 	ignoresClose bool
 	// The fields below name the parts of a stream that the agent asked for and the tenant did not.
@@ -61,6 +63,7 @@ func (b *Backend) rewriteRequest(p *profile, c *call, body []byte) (request rewr
 		user:             strings.Clone(gjson.Parse(fields.getField("user")).Str),
 		choicesPerPrompt: max(gjson.Parse(fields.getField("n")).Int(), 1),
 		hasTools:         fields.hasValue("tools", "functions"),
+		stopsAtAbortText: fields.hasString("stop", sglangAbortText) || fields.hasString("stop_regex", sglangAbortText),
 		hidesTokens: fields.getField("include_reasoning") == "false" || fields.getField("stream_reasoning") == "false" ||
 			fields.getField("use_beam_search") == "true",
 	}

@@ -160,7 +160,9 @@ func (r *relay) buildCompletion(err error) (completion core.Completion) {
 	if err != nil && completion.BackendStatus == 0 && !errors.Is(err, net.ErrClosed) {
 		b.logger.Warn("backend request failed", "ticket", string(job.Ticket.AppendText(nil, job.Shard)), "error", err)
 	}
-	completion.Tokens = r.getBilledTokens()
+	if completion.Tokens = r.getBilledTokens(); err != nil {
+		completion.Tokens = r.counter.favourTenant(completion.Tokens)
+	}
 	return completion
 }
 
@@ -335,5 +337,5 @@ func (r *relay) applyEmission(now protocol.Time, host *core.Host) {
 		r.backend.stopCall(now, c)
 	}
 	c.firstToken = r.firstToken
-	host.Emit(now, c.job, r.emission.event, r.counter.getTokens())
+	host.Emit(now, c.job, r.emission.event, r.counter.favourTenant(r.counter.getTokens()))
 }

@@ -21,6 +21,8 @@ const (
 	minOllamaContextTokens = 4
 	// maxOllamaRepeatCount is the most repetitions of a token that Ollama sends. It ends the stream at the next.
 	maxOllamaRepeatCount = 30
+	// sglangAbortText is the matched_stop with which SGLang aborts after sampling a token outside its vocabulary.
+	sglangAbortText = "NaN happened"
 )
 
 // tokenCounter adds up the tokens of one response over all its choices and prompts. A count that the server
@@ -33,6 +35,8 @@ type tokenCounter struct {
 	prompt, completion, cached int64
 	hasPromptCount             bool
 	hasChoice                  bool
+	// hasCachedCount says that cached is final for the current part. vLLM reports it only after the last token.
+	hasCachedCount bool
 	// sequences has each choice, and prompts the token counts of each prompt.
 	sequences indexedValues[sequenceCount]
 	prompts   indexedValues[promptCount]
@@ -87,6 +91,8 @@ type sequenceCount struct {
 	isStarted, isFinished bool
 	// echoTokens is the part of the choice's content so far that counts as its echoed prompt.
 	echoTokens int64
+	// hiddenTokens were counted by countHiddenTokens since the choice's last text, and the next text may repeat them.
+	hiddenTokens int64
 }
 
 // documentSummary is what a relay needs to know of a document's choices.
@@ -118,6 +124,14 @@ func (t *tokenCounter) getTokens() core.Tokens {
 		// The count is not that of this request, unless the server has ignored the limit.
 		tokens.Completion = uint32(min(t.contentTokens, int64(limit)))
 		tokens.IsEstimated = true
+	}
+	return tokens
+}
+
+// favourTenant takes the tokens of a response that has not ended. Any part of the prompt may have been cached.
+func (t *tokenCounter) favourTenant(tokens core.Tokens) core.Tokens {
+	if !t.hasCachedCount && tokens.Prompt > t.earlier.Prompt {
+		tokens.Cached, tokens.IsEstimated = t.earlier.Cached+tokens.Prompt-t.earlier.Prompt, true
 	}
 	return tokens
 }
@@ -179,6 +193,9 @@ func (t *tokenCounter) addDocument(d *document) (summary documentSummary, err er
 			return summary, errRefusedByFinishReason
 		} else if isAborted || finishReason == "error" {
 			return summary, fmt.Errorf("the server ended a choice with the finish_reason %q", finishReason)
+		} else if finishReason != "" && !t.request.stopsAtAbortText && strings.Contains(choice, sglangAbortText) &&
+			gjson.Get(choice, "matched_stop").Str == sglangAbortText {
+			return summary, errors.New("the server aborted a choice after sampling an invalid token")
 		}
 		if estimate > 0 && t.request.isStream && t.request.profile.progress == progressOllama &&
 			!gjson.Get(choice, "delta.tool_calls").Exists() {
@@ -195,13 +212,23 @@ func (t *tokenCounter) addDocument(d *document) (summary documentSummary, err er
 		}
 		if estimate > 0 {
 			summary.hasContent = true
-			estimate = t.excludeEcho(sequence, estimate)
-			t.contentTokens += estimate
-			t.setSequence(sequence, sequence.tokens+estimate, true)
+			t.addEstimate(sequence, max(t.excludeEcho(sequence, estimate)-sequence.hiddenTokens, 0))
+			sequence.hiddenTokens = 0
+		} else if count := countHiddenTokens(gjson.Parse(choice)); count > 0 {
+			summary.hasContent = true
+			t.addEstimate(sequence, count)
+			sequence.hiddenTokens += count
 		}
 		if finishReason != "" && !sequence.isFinished {
 			sequence.isFinished = true
 			t.unfinishedCount--
+		}
+	}
+	if !summary.hasContent && t.request.isStream && d.hasHiddenTokens() {
+		summary.hasContent = true
+		if sequence := t.sequences.getValue(t.latestIndex); !sequence.isFinished {
+			t.addEstimate(sequence, 1)
+			sequence.hiddenTokens++
 		}
 	}
 
@@ -218,9 +245,11 @@ func (t *tokenCounter) addDocument(d *document) (summary documentSummary, err er
 		// Ollama puts zero usage into each event of a text completion.
 	case p.isLlamaCpp && t.request.isStream:
 		t.addSequenceReport(t.latestIndex, promptCount{prompt, cached}, completion)
+		t.hasCachedCount = true
 	case p.hasEventUsage && t.request.isStream && summary.choiceCount == 1:
 		// vLLM and SGLang count each choice apart. Adding up another server's running totals would overcharge.
 		t.addSequenceReport(t.latestIndex, promptCount{prompt, cached}, completion)
+		t.hasCachedCount = cached > 0 || strings.Contains(d.usage.Raw, `"cached_tokens"`)
 		t.isPerChoice = t.isPerChoice || completion < t.contentTokens
 		isAmbiguous := !t.isPerChoice && t.completion > completion
 		t.runningTotal = core.Tokens{
@@ -230,6 +259,11 @@ func (t *tokenCounter) addDocument(d *document) (summary documentSummary, err er
 		t.setTotals(promptCount{prompt, cached}, completion)
 	}
 	return summary, nil
+}
+
+func (t *tokenCounter) addEstimate(sequence *sequenceCount, estimate int64) {
+	t.contentTokens += estimate
+	t.setSequence(sequence, sequence.tokens+estimate, true)
 }
 
 // excludeEcho returns the part of a choice's next estimate that is generated, and not an echo of the prompt.
@@ -269,7 +303,7 @@ func (t *tokenCounter) addSequenceReport(index int64, prompt promptCount, comple
 
 // beginPart precedes each part of a sequenceBatch after the first.
 func (t *tokenCounter) beginPart(repeatsPrompt bool) {
-	t.earlier, t.repeatsPrompt = t.getTokens(), repeatsPrompt
+	t.earlier, t.repeatsPrompt, t.hasCachedCount = t.getTokens(), repeatsPrompt, false
 }
 
 // setTotals takes the counts of the server's whole response so far.
@@ -280,7 +314,7 @@ func (t *tokenCounter) setTotals(prompt promptCount, completion int64) {
 	t.prompt, t.cached = int64(t.earlier.Prompt)+prompt.tokens, int64(t.earlier.Cached)+prompt.cached
 	t.completion = int64(t.earlier.Completion) + completion
 	t.summedCompletion += completion
-	t.hasPromptCount = true
+	t.hasPromptCount, t.hasCachedCount = true, true
 	t.estimatedCount = 0
 	t.runningTotal = core.Tokens{}
 	t.sequences.first.isEstimated = false
