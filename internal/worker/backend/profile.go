@@ -75,8 +75,6 @@ func (p *profile) usesLlamaCppServer() bool {
 
 func (p *profile) isOllama() bool { return p.progress == progressOllama || p.hasOllamaFingerprint }
 
-func (p *profile) isVLLM() bool { return p.progress == progressVLLM || p.owner == "vllm" }
-
 func (p *profile) isSGLang() bool {
 	return p.owner == "sglang" || p.progress == progressSGLang && p.owner != "vllm"
 }
