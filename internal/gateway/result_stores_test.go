@@ -45,7 +45,7 @@ func TestHungStoreDoesNotBlockTheReadsOfItsReplacement(t *testing.T) {
 	failures := make(chan error, maxTenantStoreReads)
 	for range maxTenantStoreReads {
 		go func(read lifecycle.StoreRead) {
-			_, err := g.readStores(&read)
+			_, err := g.readStores(&read, keepReading)
 			failures <- err
 		}(read)
 	}
@@ -58,7 +58,7 @@ func TestHungStoreDoesNotBlockTheReadsOfItsReplacement(t *testing.T) {
 		}
 	}
 	read.URLs = []string{"healthy", "hung"}
-	output, err := g.readStores(&read)
+	output, err := g.readStores(&read, keepReading)
 	require.NoError(t, err)
 	require.Equal(t, "answer", string(output.Blocks[0]))
 }
@@ -70,8 +70,40 @@ func TestHungStoreBlocksABoundedCountOfGoroutines(t *testing.T) {
 	read.URLs = []string{"healthy", "hung"}
 	initialCount := runtime.NumGoroutine()
 	for range readCount {
-		_, err := g.readStores(&read)
+		_, err := g.readStores(&read, keepReading)
 		require.NoError(t, err)
 	}
 	require.Less(t, runtime.NumGoroutine()-initialCount, maxBlockedCount)
+}
+
+func keepReading(bool) bool { return true }
+
+func TestReadThatNoRequestNeedsEndsAndFreesItsSlot(t *testing.T) {
+	g, read := newGatewayWithHungStore(t)
+	read.URLs = []string{"hung"}
+	_, err := g.readStores(&read, func(hasProgressed bool) bool {
+		require.False(t, hasProgressed)
+		return false
+	})
+	require.Error(t, err)
+	require.Empty(t, *g.stores.tenantReads[read.Name.Tenant])
+}
+
+func TestWaitingReadSeesTheProgressOfItsStore(t *testing.T) {
+	g, read := newGatewayWithHungStore(t)
+	read.URLs = []string{"healthy"}
+	_, err := g.readStores(&read, keepReading)
+	require.NoError(t, err)
+	for range maxTenantStoreReads {
+		*g.stores.tenantReads[read.Name.Tenant] <- struct{}{}
+	}
+	var reports []bool
+	_, err = g.readStores(&read, func(hasProgressed bool) bool {
+		_, err := g.getStore("healthy").Read(t.Context(), read.Name, 0, 1)
+		require.NoError(t, err)
+		reports = append(reports, hasProgressed)
+		return len(reports) < 2
+	})
+	require.Error(t, err)
+	require.Equal(t, []bool{false, true}, reports)
 }

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -86,7 +87,8 @@ func (s *heartbeatSender) sendHeartbeats(conns []*transport.Conn, shouldPing boo
 	now := s.agent.lock()
 	s.heartbeats.SentAt = s.agent.host.EstimateLeaseClock(now)
 	s.heartbeats.Workers = s.agent.host.BuildHeartbeats(s.heartbeats.Workers[:0])
-	s.heartbeats.StoreProblem = s.agent.stores.writeProblem
+	s.heartbeats.StoreProblem = cmp.Or(s.agent.stores.writeProblem, s.agent.stores.pending.problem)
+	s.heartbeats.PreparedStore = s.agent.stores.pending.preparedURL
 	s.heartbeats.RequestsStop = s.agent.requestsStop
 	s.agent.mutex.Unlock()
 	for _, conn := range conns {

@@ -48,6 +48,8 @@ func (a *agent) checkReadinessLocked() error {
 			reason = "shutting down"
 		case health == protocol.WorkerUnhealthy:
 			reason = cmp.Or(worker.Problem, "the executor makes no progress")
+		case lease.Health == protocol.WorkerUnhealthy && a.stores.writeProblem != "":
+			reason = "it cannot write to the result store"
 		case lease.State != protocol.LeaseGranted || lease.Health != health:
 			return fmt.Errorf("worker %s: %w", worker.Name, errLeasePending)
 		default:

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -22,12 +23,11 @@ import (
 
 const (
 	// localLocation is the core's name of the store in Config.DataDirectory. That of a shared store is its URL.
-	localLocation = "--data-dir"
-	// maxStoreOperations bounds the concurrent writes, and also the removals and the loads.
+	localLocation = core.LocalLocation
+	// maxStoreOperations bounds the concurrent removals, and also the loads. The core bounds the writes.
 	maxStoreOperations = 32
-	// A write may take storeTimeout, and another blockWriteTime for each block.
+	// storeTimeout bounds a removal, and the time for which a write may make no progress.
 	storeTimeout    = 10 * time.Second
-	blockWriteTime  = 100 * time.Millisecond
 	storeRetryDelay = 250 * time.Millisecond
 	// errorLogInterval is the least time between two log lines about the store.
 	errorLogInterval = 10 * time.Second
@@ -53,8 +53,12 @@ type resultStores struct {
 	writeCount, removalCount, loadCount int
 	errorCount                          uint64
 	isLoadingAll                        bool
-	// writeProblem is the error of the latest write, until one succeeds or none is pending.
+	// writeContext ends when the store changes, so that the writes to a hung one make room.
+	writeContext context.Context
+	cancelWrites context.CancelFunc
+	// writeProblem is the error of the latest write, until one succeeds or the store changes.
 	writeProblem string
+	pending      pendingStore
 }
 
 // getOwnerHash identifies the results of this cluster and name in a data directory, which workers can share.
@@ -74,6 +78,7 @@ func (c *Config) getLocalRoot() string { return c.getClusterOwner() + "-workers"
 func (a *agent) openResultStores(ctx context.Context) (err error) {
 	stores, config := &a.stores, a.config
 	stores.ctx, stores.shared = ctx, map[string]*resultstore.Store{}
+	stores.writeContext, stores.cancelWrites = context.WithCancel(ctx)
 	stores.errorLog.Interval = errorLogInterval
 	if stores.imported, err = readImportedResults(config.ImportedResults); err != nil {
 		return fmt.Errorf("--import-results: %w", err)
@@ -108,11 +113,18 @@ func (a *agent) openLocalStore() error {
 
 // applyStoreSettingsLocked follows the cluster's settings.
 func (a *agent) applyStoreSettingsLocked(now protocol.Time, leases *protocol.Leases) {
-	location := leases.ResultStore
+	// Only a shared store is as durable as the pending one, so without one the completions wait for that.
+	location := cmp.Or(leases.ResultStore, leases.PendingResultStore)
 	if location == "" && a.stores.local != nil {
 		location = localLocation
 	}
-	a.host.SetResultStore(now, location)
+	if stores := &a.stores; location != a.host.GetResultStore() {
+		stores.cancelWrites()
+		stores.writeContext, stores.cancelWrites = context.WithCancel(stores.ctx)
+		stores.writeProblem = ""
+		a.host.SetResultStore(now, location)
+	}
+	a.setPendingStoreLocked(leases.PendingResultStore)
 	a.host.OldestResultWindow = leases.OldestResultWindow
 }
 
@@ -142,13 +154,14 @@ func (a *agent) getStoreLocked(location string) *resultstore.Store {
 // startStoreOperationsLocked starts the queued operations for which there is room.
 func (a *agent) startStoreOperationsLocked() {
 	stores := &a.stores
-	for stores.writeCount < maxStoreOperations {
+	for !a.isStorePendingLocked() {
 		result, found := a.host.TakeWrite()
 		if !found {
 			break
 		}
-		store := a.getWriterLocked(result.Location)
-		a.startOperationLocked(&stores.writeCount, func() { a.writeResult(store, result) })
+		ctx, store := stores.writeContext, a.getWriterLocked(result.Location)
+		isDirectory := a.getStoreLocked(result.Location).IsDirectory()
+		a.startOperationLocked(&stores.writeCount, func() { a.writeResult(ctx, store, result, isDirectory) })
 	}
 	for stores.removalCount < maxStoreOperations {
 		result, found := a.host.TakeRemoval()
@@ -183,26 +196,44 @@ func (a *agent) recordStoreError(message string, err error) {
 	a.stores.errorLog.Do(func() { a.config.Logger.Error(message, "error", err) })
 }
 
-func (a *agent) setWriteProblemLocked(err error) {
-	a.stores.writeProblem = ""
-	if err != nil {
-		message := err.Error()
-		a.stores.writeProblem = message[:min(len(message), protocol.MaxProblemBytes)]
+func (a *agent) setWriteProblemLocked(err error) { a.stores.writeProblem = formatProblem(err) }
+
+func formatProblem(err error) string {
+	if err == nil {
+		return ""
 	}
+	message := err.Error()
+	return message[:min(len(message), protocol.MaxProblemBytes)]
 }
 
-func (a *agent) writeResult(store resultWriter, result core.StoredResult) {
-	ctx, cancel := context.WithTimeout(a.stores.ctx, storeTimeout+blockWriteTime*time.Duration(len(result.Output.Blocks)))
+// writeResult repeats no stalled write to a directory: its sync shows no progress, and would continue anyway.
+func (a *agent) writeResult(parent context.Context, store resultWriter, result core.StoredResult, isDirectory bool) {
+	ctx, cancel := resultstore.WatchProgress(parent, storeTimeout, func(err error) bool {
+		if isDirectory {
+			a.recordWriteError(parent, err)
+		}
+		return !isDirectory
+	})
 	defer cancel()
 	err := store.Write(ctx, result.Name, result.Output)
 	if err != nil {
-		a.recordStoreError("cannot write to the result store; completions without a waiting client are delayed", err)
-		wait.Sleep(a.stores.ctx, storeRetryDelay)
+		a.recordWriteError(parent, cmp.Or(context.Cause(ctx), err))
+		wait.Sleep(parent, storeRetryDelay)
 	}
 	a.Update(func(now protocol.Time, host *core.Host) {
-		a.setWriteProblemLocked(err)
+		if err == nil {
+			a.setWriteProblemLocked(nil)
+		}
 		host.FinishWrite(now, result, err == nil)
 	})
+}
+
+// recordWriteError takes the writeContext of the write.
+func (a *agent) recordWriteError(ctx context.Context, err error) {
+	if ctx.Err() == nil {
+		a.recordStoreError("cannot write to the result store; completions without a waiting client are delayed", err)
+		a.Update(func(protocol.Time, *core.Host) { a.setWriteProblemLocked(err) })
+	}
 }
 
 // removeResult leaves the object to a sweep after an error.
@@ -281,14 +312,9 @@ func (a *agent) maintainStores(ctx context.Context) {
 		a.loadAllResults()
 	}
 	for nextSweep := time.Now(); ctx.Err() == nil; wait.Sleep(ctx, time.Second) {
-		var store *resultstore.Store
 		var oldest protocol.Window
-		a.Update(func(_ protocol.Time, host *core.Host) {
-			if oldest = host.OldestResultWindow; host.GetResultStore() != "" {
-				store = a.getStoreLocked(host.GetResultStore())
-			}
-		})
-		a.prepareStore(ctx, store)
+		a.Update(func(_ protocol.Time, host *core.Host) { oldest = host.OldestResultWindow })
+		a.prepareStore()
 		if a.stores.local != nil && oldest > 0 && time.Now().After(nextSweep) {
 			nextSweep = time.Now().Add(resultstore.MaxSweepInterval)
 			a.recordStoreError("cannot remove the expired results in --data-dir", a.sweepDataDirectory(ctx, oldest))
@@ -296,21 +322,32 @@ func (a *agent) maintainStores(ctx context.Context) {
 	}
 }
 
-// prepareStore takes the current store, or nil.
-func (a *agent) prepareStore(ctx context.Context, store *resultstore.Store) {
-	var err error
-	if store != nil {
-		attempt, cancel := context.WithTimeout(ctx, storeTimeout)
-		defer cancel()
-		err = store.Prepare(attempt)
-		a.recordStoreError("cannot write to the result store", err)
+// prepareStore also finds out whether a problem has ended, since a worker with one may get no further results to write.
+func (a *agent) prepareStore() {
+	a.mutex.Lock()
+	stores, ctx, location := &a.stores, a.stores.writeContext, a.host.GetResultStore()
+	if location == "" || a.isStorePendingLocked() {
+		a.mutex.Unlock()
+		return
 	}
-	a.Update(func(protocol.Time, *core.Host) {
-		// Prepare may succeed without I/O, which says nothing about a pending write.
-		if a.startStoreOperationsLocked(); err != nil || a.stores.writeCount == 0 {
-			a.setWriteProblemLocked(err)
-		}
-	})
+	store, hasProblem := a.getStoreLocked(location), stores.writeProblem != ""
+	a.mutex.Unlock()
+	prepare := store.Prepare
+	if hasProblem {
+		prepare = store.Probe
+	}
+	attempt, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	if err := prepare(attempt); err != nil {
+		a.recordWriteError(ctx, err)
+	} else if hasProblem {
+		a.Update(func(protocol.Time, *core.Host) {
+			// The marker is small, and says nothing about a pending write.
+			if a.startStoreOperationsLocked(); stores.writeCount == 0 {
+				a.setWriteProblemLocked(nil)
+			}
+		})
+	}
 }
 
 // sweepDataDirectory includes the results of the cluster's other workers, which may never return.

@@ -143,8 +143,6 @@ func (f *resultFetcher) tickFetch(request *Request) {
 	if call.fetch.store.isActive {
 		f.tickStoreFetch(request)
 		return
-	} else if f.bypassSilentWorker(request, worker) {
-		return
 	}
 	if call.getHandle() != 0 && !call.fetch.isWrongWorker {
 		call.fetch.lastReceivedAt = max(call.fetch.lastReceivedAt, call.getLink().getLastFrameTime())
@@ -159,6 +157,7 @@ func (f *resultFetcher) tickFetch(request *Request) {
 	switch {
 	case f.uptime-call.fetch.lastReceivedAt >= timeout:
 		f.finishFetch(request, true)
+	case f.bypassSilentWorker(request, worker):
 	case !call.isPending():
 		f.reader.readOutput(request)
 	case call.takeDueRetry(f.now):

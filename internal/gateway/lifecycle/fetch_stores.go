@@ -12,8 +12,12 @@ import (
 // A fetch asks the ticket's worker, which has its results in memory. It reads the shared result stores when that worker
 // misses heartbeats, and before it ends without output.
 
-// maxStoreReadBlocks bounds the memory of one StoreRead.
-const maxStoreReadBlocks = 16
+const (
+	// maxStoreReadBlocks bounds the memory of one StoreRead.
+	maxStoreReadBlocks = 16
+	// MinStoreTimeout is the least time for which a fetch waits for stores that make no progress.
+	MinStoreTimeout = lookupFetchTimeout
+)
 
 // StoreRead asks for blocks of a result, from the first of the stores that has it.
 type StoreRead struct {
@@ -27,8 +31,8 @@ type StoreRead struct {
 
 // storeFetch is the state of a fetch that reads the shared stores.
 type storeFetch struct {
-	// isActive says that the stores have replaced the worker, and hasBegun that they have done so at any time.
-	isActive, hasBegun bool
+	// isActive says that the stores have replaced the worker, and isAbsent that they have answered without the result.
+	isActive, isAbsent bool
 	// isFinal says that the fetch ends if the stores lack the result, and otherwise it returns to the worker.
 	isFinal bool
 	// readID is that of the unanswered StoreRead, or 0.
@@ -44,15 +48,18 @@ func (f *resultFetcher) beginStoreFetch(request *Request, isFinal bool) bool {
 		return false
 	}
 	f.calls.unlink(request)
-	request.call.fetch.store = storeFetch{isActive: true, hasBegun: true, isFinal: isFinal, progressAt: f.uptime}
+	request.call.fetch.store = storeFetch{isActive: true, isFinal: isFinal, progressAt: f.uptime}
 	f.requests.addWaiting(request)
 	f.tickStoreFetch(request)
 	return true
 }
 
-// bypassSilentWorker begins a store fetch, once, instead of waiting for a worker that may be gone.
+// bypassSilentWorker begins a store fetch instead of waiting for a worker that may be gone. While the stores fail,
+// they and the worker take turns.
 func (f *resultFetcher) bypassSilentWorker(request *Request, worker *catalog.Worker) bool {
-	return worker != nil && worker.Liveness != catalog.Live && !request.call.fetch.store.hasBegun &&
+	fetch := &request.call.fetch
+	isDue := fetch.store.retryAt == 0 || f.uptime >= max(fetch.store.retryAt, fetch.lastReceivedAt+lookupFetchTimeout)
+	return worker != nil && worker.Liveness != catalog.Live && !fetch.store.isAbsent && isDue &&
 		f.beginStoreFetch(request, false)
 }
 
@@ -61,7 +68,7 @@ func (f *resultFetcher) tickStoreFetch(request *Request) {
 	fetch, room := &request.call.fetch.store, f.output.GetOutputRoom(request)
 	timeout := maxFetchTimeout
 	if request.isRepeatable() || !fetch.isFinal {
-		timeout = lookupFetchTimeout
+		timeout = MinStoreTimeout
 	}
 	switch {
 	case fetch.readID == 0 && room <= 0:
@@ -90,13 +97,34 @@ func (f *resultFetcher) endStoreFetch(request *Request, hasFailed bool) {
 		request.Delivery.setUnavailable(request.Delivery.IsOutputUnavailable || hasFailed)
 		f.tickets.finishRequest(request, EndAnswered)
 	} else {
+		call.fetch.store.isAbsent, call.fetch.store.retryAt = !hasFailed, f.uptime+lookupFetchTimeout
 		f.startFetch(request)
 	}
 }
 
-func (f *resultFetcher) handleStoreRead(read *StoreRead, output resultstore.Output, err error) {
+// findStoreReader returns the request that waits for read, or nil.
+func (f *resultFetcher) findStoreReader(read *StoreRead) *Request {
 	request := f.requests.find(read.Handle)
 	if request == nil || request.phase != phaseFetching || request.call.fetch.store.readID != read.ID {
+		return nil
+	}
+	return request
+}
+
+// HandleStoreProgress reports whether a request still waits for read. hasProgressed says that its stores have sent
+// data since the previous call, which restarts the request's timeout.
+func (w *WorkerClient) HandleStoreProgress(now time.Duration, read *StoreRead, hasProgressed bool) (isNeeded bool) {
+	w.setTime(now)
+	request := w.fetcher.findStoreReader(read)
+	if request != nil && hasProgressed {
+		request.call.fetch.store.progressAt = w.uptime
+	}
+	return request != nil
+}
+
+func (f *resultFetcher) handleStoreRead(read *StoreRead, output resultstore.Output, err error) {
+	request := f.findStoreReader(read)
+	if request == nil {
 		return
 	}
 	fetch := &request.call.fetch.store

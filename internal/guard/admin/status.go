@@ -193,9 +193,12 @@ func appendStoreProblem(problems []string, current *catalog.Catalog, controlRepo
 	if len(errorMessages) == 0 {
 		return problems
 	}
-	return append(problems, fmt.Sprintf(
-		"workers cannot write to the result store, so their asynchronous requests do not complete (workers: %d); %s",
-		len(errorMessages), slices.Min(errorMessages)))
+	effect := "so their asynchronous requests do not complete"
+	if current.GetPendingResultStore() != "" && current.GetActiveResultStore() != catalog.LocalResultStore {
+		effect = fmt.Sprintf("so the former result_store %s stays in use", current.GetActiveResultStore())
+	}
+	return append(problems, fmt.Sprintf("workers cannot write to the result store, %s (workers: %d); %s",
+		effect, len(errorMessages), slices.Min(errorMessages)))
 }
 
 func getMemberName(current *catalog.Catalog, id protocol.MemberID) string {
@@ -277,7 +280,11 @@ func listWorkers(current *catalog.Catalog, controlReports, shardReports []replic
 			_, isDrainKnown := slices.BinarySearch(report.DrainedWorkers, worker.ID)
 			return !report.HasCounts || worker.Drained && !isDrainKnown
 		})
-		status.State, status.Reason = describeWorker(worker, problems[worker.ID].Backend, avoidance[worker.ID])
+		problem := problems[worker.ID].Backend
+		if problem == "" && worker.Health == protocol.WorkerUnhealthy && problems[worker.ID].Store != "" {
+			problem = "it cannot write to the result store: " + problems[worker.ID].Store
+		}
+		status.State, status.Reason = describeWorker(worker, problem, avoidance[worker.ID])
 		if status.Reason == "" && problems[worker.ID].AwaitsStop {
 			status.Reason = "waits to stop until the floors no longer need it"
 		}

@@ -48,6 +48,7 @@ type Leader struct {
 	traffic       map[protocol.ShardID][]protocol.Traffic
 	hasNewTraffic bool
 	stops         stopReview
+	store         storeReview
 	// hasNewWorkers is set while the workers' cells may be unbalanced.
 	hasNewWorkers bool
 }
@@ -150,6 +151,7 @@ func (l *Leader) Step(
 	l.confirmCreatedShards(&change)
 	l.updateWorkers(&change)
 	l.grantStops(&change)
+	l.updateResultStore(&change)
 	l.updateTraffic(&change)
 	l.updateGateways(&change)
 	addBoundaryPlans(current, &change)

@@ -58,12 +58,16 @@ type renewal struct {
 	// These are the worker's latest measurements, if updatesCancelDelay is set.
 	cancelDelay, prefillTokenTime, unaryTokenTime time.Duration
 	updatesCancelDelay                            bool
+	// isWithdrawn is the decision of reviewStoreProblems.
+	isWithdrawn bool
 }
 
 // getHealth returns the health to commit for worker. A granted stop outlasts the heartbeats that still request it.
 func (r *renewal) getHealth(worker *catalog.Worker) protocol.WorkerHealth {
 	if r.problems.AwaitsStop && worker.Health == protocol.WorkerStopping {
 		return protocol.WorkerStopping
+	} else if r.isWithdrawn && r.health == protocol.WorkerHealthy {
+		return protocol.WorkerUnhealthy
 	}
 	return r.health
 }
@@ -119,8 +123,9 @@ func (l *Leader) HandleSummary(summary *protocol.HeartbeatSummary) *protocol.Sum
 		Elapsed:            l.catalog.Elapsed,
 		AreKeysSuspended:   l.catalog.Restore.Suspension.CoversAPIKeys(),
 		OldestResultWindow: l.catalog.GetOldestResultWindow(),
+		PendingResultStore: l.catalog.GetPendingResultStore(),
 	}}
-	if store := l.catalog.GetResultStore(); store != catalog.LocalResultStore {
+	if store := l.catalog.GetActiveResultStore(); store != catalog.LocalResultStore {
 		answer.Common.ResultStore = store
 	}
 	for _, shard := range l.catalog.Shards {
@@ -131,6 +136,7 @@ func (l *Leader) HandleSummary(summary *protocol.HeartbeatSummary) *protocol.Sum
 	var index uint32
 	for position := range summary.Processes {
 		process := &summary.Processes[position]
+		l.recordPreparedStore(process.PreparedStore)
 		for position := range process.Workers {
 			lease := l.handleHeartbeat(&process.Workers[position], process)
 			if lease != protocol.NewPlainLease(lease.Incarnation) {

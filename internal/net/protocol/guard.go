@@ -204,6 +204,8 @@ type Heartbeats struct {
 	StoreProblem string
 	// RequestsStop asks the leader to commit WorkerStopping for each worker once the floors no longer need it.
 	RequestsStop bool
+	// PreparedStore is Leases.PendingResultStore once the process has written to it, or "". It needs cluster version 1.
+	PreparedStore string
 }
 
 // Code implements codec.Codable.
@@ -214,6 +216,16 @@ func (h *Heartbeats) Code(c *codec.Coder) {
 	codec.Slice(c, &h.Workers)
 	codec.String(c, &h.StoreProblem)
 	codec.Flags(c, &h.RequestsStop)
+	codeStoreURL(c, &h.PreparedStore)
+}
+
+// codeStoreURL codes a field that cluster version 0 lacks.
+func codeStoreURL(c *codec.Coder, url *string) {
+	if c.GetClusterVersion() >= 1 {
+		codec.String(c, url)
+	} else if c.IsDecoding() {
+		*url = ""
+	}
 }
 
 // Heartbeat is one worker's renewal. It carries a Registration from the start,
@@ -324,6 +336,8 @@ type Leases struct {
 	AreKeysSuspended bool
 	// ResultStore is the URL of the shared result store, or "".
 	ResultStore string
+	// PendingResultStore, unless "", replaces it once a worker has written a marker there. It needs cluster version 1.
+	PendingResultStore string
 	// OldestResultWindow is the window before which no client can ask for a result.
 	OldestResultWindow Window
 }
@@ -336,6 +350,7 @@ func (l *Leases) Code(c *codec.Coder) {
 	codec.Slice(c, &l.Workers)
 	codec.Flags(c, &l.HasGateway, &l.AreKeysSuspended)
 	codec.String(c, &l.ResultStore)
+	codeStoreURL(c, &l.PendingResultStore)
 	codec.Int(c, &l.OldestResultWindow)
 	codec.SliceFunc(c, &l.SilentShards, codec.Uint[ShardID])
 	l.CacheSecret.Code(c)

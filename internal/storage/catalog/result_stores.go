@@ -26,14 +26,22 @@ const (
 // earlier ones that may still have results. An empty list means LocalResultStore.
 type ResultStore struct {
 	URL string
-	// ReplacedAt is 0 for the current store.
+	// ReplacedAt is 0 for the current store, and for the one that stays in use while that is pending.
 	ReplacedAt protocol.Time
+	// IsPending says that no worker has written to the current store yet. It has no result, and may not exist, so no
+	// gateway reads it. It needs cluster version 1.
+	IsPending bool
 }
 
 // Code implements codec.Codable.
 func (s *ResultStore) Code(c *codec.Coder) {
 	codec.String(c, &s.URL)
 	codec.Int(c, &s.ReplacedAt)
+	if c.GetClusterVersion() >= 1 {
+		codec.Flags(c, &s.IsPending)
+	} else if c.IsDecoding() {
+		s.IsPending = false
+	}
 }
 
 // GetResultStore returns the setting result_store.
@@ -44,10 +52,33 @@ func (c *Catalog) GetResultStore() string {
 	return c.ResultStores[0].URL
 }
 
+// GetPendingResultStore returns the setting result_store if no worker has written to it yet, or else "".
+func (c *Catalog) GetPendingResultStore() string {
+	if len(c.ResultStores) == 0 || !c.ResultStores[0].IsPending {
+		return ""
+	}
+	return c.ResultStores[0].URL
+}
+
+// GetActiveResultStore returns the value of result_store to which workers write results.
+func (c *Catalog) GetActiveResultStore() string { return c.listUsedResultStores()[0].URL }
+
+// listUsedResultStores omits a pending store. The list begins with the active one.
+func (c *Catalog) listUsedResultStores() []ResultStore {
+	stores := c.ResultStores
+	if c.GetPendingResultStore() != "" {
+		stores = stores[1:]
+	}
+	if len(stores) == 0 {
+		return []ResultStore{{URL: LocalResultStore}}
+	}
+	return stores
+}
+
 // ListSharedResultStores returns the URLs of the shared stores that may have the result of a ticket of window or later.
 func (c *Catalog) ListSharedResultStores(window protocol.Window) (urls []string) {
 	for _, store := range c.ResultStores {
-		if store.URL != LocalResultStore && store.mayHaveWindow(window) {
+		if store.URL != LocalResultStore && !store.IsPending && store.mayHaveWindow(window) {
 			urls = append(urls, store.URL)
 		}
 	}
@@ -73,8 +104,28 @@ func (c *Catalog) ReplaceResultStore(value string, change *Change) error {
 	if err := CheckResultStore(value); err != nil {
 		return err
 	}
+	stores, used := c.listStoresAfterActivation(value, change), c.listUsedResultStores()
+	if len(stores) > maxResultStores {
+		return fmt.Errorf("result_store has had %d values within request_id_retention, which is the limit; "+
+			"use one of them, or wait", maxResultStores)
+	}
+	if c.ClusterVersion >= 1 && value != LocalResultStore && value != used[0].URL {
+		stores = append([]ResultStore{{URL: value, IsPending: true}}, used...)
+	}
+	change.ResultStores = stores
+	return nil
+}
+
+// ActivateResultStore makes change replace the active store, if url is that of the pending one.
+func (c *Catalog) ActivateResultStore(url string, change *Change) {
+	if url != "" && url == c.GetPendingResultStore() {
+		change.ResultStores = c.listStoresAfterActivation(url, change)
+	}
+}
+
+func (c *Catalog) listStoresAfterActivation(value string, change *Change) []ResultStore {
 	stores := []ResultStore{{URL: value}}
-	for _, store := range c.ResultStores {
+	for _, store := range c.listUsedResultStores() {
 		if store.ReplacedAt == 0 {
 			store.ReplacedAt = max(c.Time, change.Time)
 		}
@@ -82,12 +133,7 @@ func (c *Catalog) ReplaceResultStore(value string, change *Change) error {
 			stores = append(stores, store)
 		}
 	}
-	if len(stores) > maxResultStores {
-		return fmt.Errorf("result_store has had %d values within request_id_retention, which is the limit; "+
-			"use one of them, or wait", maxResultStores)
-	}
-	change.ResultStores = stores
-	return nil
+	return stores
 }
 
 // CheckResultStore returns an error unless value is valid for the setting result_store. The error omits value, which

@@ -61,3 +61,35 @@ func TestReplacedResultStoreIsListedUntilItsRequestIDsExpire(t *testing.T) {
 	require.ErrorContains(t, replaceAfter(0, "s3://ninth"), "limit")
 	require.NoError(t, replaceAfter(0, "s3://third"))
 }
+
+func TestPendingResultStoreIsNeitherUsedNorKept(t *testing.T) {
+	state := &catalog.Catalog{Settings: catalog.DefaultSettings, Time: protocol.Time(1e15), ClusterVersion: 1}
+	commit := func(edit func(*catalog.Change)) {
+		change := &catalog.Change{Time: state.Time.Add(time.Hour), ClusterVersion: 1}
+		edit(change)
+		var err error
+		state, err = new(catalog.Catalog).ApplyEncoded(codec.Append(nil, state.Apply(change).Snapshot()))
+		require.NoError(t, err)
+	}
+	replace := func(value string) {
+		commit(func(change *catalog.Change) { require.NoError(t, state.ReplaceResultStore(value, change)) })
+		require.Equal(t, value, state.GetResultStore())
+	}
+	activate := func(url string) { commit(func(change *catalog.Change) { state.ActivateResultStore(url, change) }) }
+	replace("s3://mistyped")
+	require.Equal(t, catalog.LocalResultStore, state.GetActiveResultStore())
+	replace("s3://first")
+	activate("s3://mistyped")
+	require.Empty(t, state.ListSharedResultStores(0))
+	activate("s3://first")
+	for index := range 20 {
+		replace(fmt.Sprint("s3://mistyped-", index))
+		require.Equal(t, "s3://first", state.GetActiveResultStore())
+		require.Equal(t, []string{"s3://first"}, state.ListSharedResultStores(state.Time.Window()))
+	}
+	replace("s3://first")
+	require.Equal(t, []catalog.ResultStore{{URL: "s3://first"}}, state.ResultStores)
+	replace("s3://second")
+	activate("s3://second")
+	require.Equal(t, []string{"s3://second", "s3://first"}, state.ListSharedResultStores(state.Time.Window()))
+}

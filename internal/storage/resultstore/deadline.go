@@ -6,14 +6,17 @@ import (
 	"time"
 )
 
-// maxDirectoryOperations bounds the threads that one hung mount can block.
-const maxDirectoryOperations = 256
+const (
+	// maxDirectoryOperations bounds the threads that one hung mount can block.
+	maxDirectoryOperations = 256
+	// cancellationTimeout lets a cancelled operation on a working directory remove its temporary file.
+	cancellationTimeout = 200 * time.Millisecond
+)
 
-// runWithinDeadline returns by the deadline of ctx, if it has one. A system call on a hung mount ignores ctx, so
-// operation may then still be running.
+// runWithinDeadline returns soon after the end of ctx, if that has a deadline or is of WatchProgress. A system call on
+// a hung mount ignores ctx, so operation may then still be running.
 func runWithinDeadline[T any](ctx context.Context, s *Store, operation func() (T, error)) (T, error) {
-	deadline, hasDeadline := ctx.Deadline()
-	if !hasDeadline || !s.isDirectory() {
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline && !isWatched(ctx) || !s.IsDirectory() {
 		return operation()
 	}
 	var zero, value T
@@ -30,8 +33,13 @@ func runWithinDeadline[T any](ctx context.Context, s *Store, operation func() (T
 	select {
 	case err := <-finished:
 		return value, err
-	case <-time.After(time.Until(deadline)):
-		return zero, fmt.Errorf("%s does not respond: %w", s.location, context.DeadlineExceeded)
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-finished:
+		return value, err
+	case <-time.After(cancellationTimeout):
+		return zero, fmt.Errorf("%s does not respond: %w", s.location, context.Cause(ctx))
 	}
 }
 

@@ -19,7 +19,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"gocloud.dev/blob"
 	"gocloud.dev/blob/fileblob"
-	_ "gocloud.dev/blob/s3blob" // registers the scheme s3
 	"gocloud.dev/gcerrors"
 	"golang.org/x/sync/semaphore"
 
@@ -57,6 +56,7 @@ type Store struct {
 	owner, prefix  string
 	lastSyncedLeaf atomic.Value // a string
 	preparedAt     atomic.Pointer[time.Time]
+	readProgress   atomic.Uint64
 	// directoryOperations counts those of runWithinDeadline.
 	directoryOperations *semaphore.Weighted
 
@@ -74,8 +74,6 @@ func New(rawURL, owner string) *Store {
 	prefix := path.Join(formatDirectory, owner) + "/"
 	if location.Scheme != fileblob.Scheme {
 		prefix = strings.TrimPrefix(path.Join(location.Path, prefix), "/") + "/"
-		// The SDK would log every response without a checksum of its own, and the blocks have theirs.
-		location.RawQuery = strings.TrimPrefix(location.RawQuery+"&response_checksum_validation=when_required", "&")
 	}
 	return &Store{location: location, owner: owner, prefix: prefix,
 		directoryOperations: semaphore.NewWeighted(maxDirectoryOperations)}
@@ -89,7 +87,8 @@ func FormatDirectoryURL(absolutePath string) string {
 // GetClusterOwner returns the owner of the cluster's results in a shared store.
 func GetClusterOwner(clusterID string) string { return "cluster-" + url.PathEscape(clusterID) }
 
-func (s *Store) isDirectory() bool { return s.location.Scheme == fileblob.Scheme }
+// IsDirectory reports false for an S3 bucket.
+func (s *Store) IsDirectory() bool { return s.location.Scheme == fileblob.Scheme }
 
 // GetPath returns the file of key in a store that is a directory.
 func (s *Store) GetPath(key string) string { return filepath.Join(s.location.Path, s.prefix, key) }
@@ -100,11 +99,11 @@ func (s *Store) openBucket(ctx context.Context) (*blob.Bucket, error) {
 	var err error
 	switch {
 	case s.bucket != nil:
-	case s.isDirectory():
+	case s.IsDirectory():
 		s.bucket, err = fileblob.OpenBucket(s.location.Path,
 			&fileblob.Options{DirFileMode: directoryMode, NoTempDir: true, Metadata: fileblob.MetadataDontWrite})
 	default:
-		s.bucket, err = blob.OpenBucket(ctx, s.location.String())
+		s.bucket, err = openS3Bucket(ctx, s.location)
 	}
 	return s.bucket, err
 }
@@ -115,7 +114,15 @@ func (s *Store) Prepare(ctx context.Context) error {
 	if preparedAt := s.preparedAt.Load(); preparedAt != nil && time.Since(*preparedAt) < MaxSweepInterval {
 		return nil
 	}
-	err := s.writeObject(ctx, s.prefix+markerKey, func(io.Writer) error { return nil })
+	return s.Probe(ctx)
+}
+
+// Probe writes the marker now. It has data, because a full disk still takes an empty file.
+func (s *Store) Probe(ctx context.Context) error {
+	err := s.writeObject(ctx, s.prefix+markerKey, func(writer io.Writer) error {
+		_, err := io.WriteString(writer, formatDirectory+"\n")
+		return err
+	})
 	if err == nil {
 		s.preparedAt.Store(new(time.Now()))
 	}
@@ -154,13 +161,13 @@ func (s *Store) writeAndSync(ctx context.Context, key string, write func(io.Writ
 	if err != nil {
 		return err
 	}
-	if err = write(writer); err == nil && s.isDirectory() {
+	if err = write(writer); err == nil && s.IsDirectory() {
 		err = file.Sync()
 	}
 	if err != nil {
 		abort()
 	}
-	if err = errors.Join(err, writer.Close()); err != nil || !s.isDirectory() {
+	if err = errors.Join(err, writer.Close()); err != nil || !s.IsDirectory() {
 		return err
 	}
 	return s.syncDirectories(path.Dir(key))
@@ -184,6 +191,9 @@ func (s *Store) syncDirectories(leaf string) error {
 func (s *Store) Read(ctx context.Context, name Name, firstIndex uint64, blockCount int) (Output, error) {
 	return runWithinDeadline(ctx, s, func() (Output, error) { return s.readBlocks(ctx, name, firstIndex, blockCount) })
 }
+
+// GetReadProgress returns a counter that grows whenever any Read receives data.
+func (s *Store) GetReadProgress() uint64 { return s.readProgress.Load() }
 
 func (s *Store) readBlocks(ctx context.Context, name Name, firstIndex uint64, blockCount int) (Output, error) {
 	bucket, err := s.openBucket(ctx)
@@ -211,7 +221,11 @@ func (s *Store) readBlocks(ctx context.Context, name Name, firstIndex uint64, bl
 		return Output{}, fmt.Errorf("%w: %s has %d bytes", ErrDamaged, key, remainingBytes)
 	}
 	stored := make([]byte, remainingBytes)
-	if _, err := io.ReadFull(reader, stored); err != nil {
+	record := func() {
+		s.readProgress.Add(1)
+		recordProgress(ctx)
+	}
+	if _, err := io.ReadFull(progressReader{reader, record}, stored); err != nil {
 		return Output{}, err
 	}
 	return decodeBlocks(stored, s.getChecksumKey(name), uint64(reader.Size()), firstIndex)
@@ -225,7 +239,7 @@ func (s *Store) Remove(ctx context.Context, name Name) error {
 func (s *Store) removeObject(ctx context.Context, key string) error {
 	bucket, err := s.openBucket(ctx)
 	if err == nil {
-		err = bucket.Delete(ctx, s.prefix+key)
+		err = s.deleteObject(ctx, bucket, s.prefix+key)
 	}
 	if gcerrors.Code(err) == gcerrors.NotFound && bucket != nil {
 		return nil
@@ -256,7 +270,7 @@ func (s *Store) removeExpiredObjects(ctx context.Context, oldest protocol.Window
 		}
 		return true, s.removeObject(ctx, key)
 	})
-	if err != nil || !s.isDirectory() {
+	if err != nil || !s.IsDirectory() {
 		return err
 	}
 	directories, err := filepath.Glob(s.GetPath(strings.Repeat("[0-9]", len(path.Dir(Name{}.String())))))

@@ -33,6 +33,9 @@ func (h *Host) IsStopping() bool { return h.stopping }
 // IsHeartbeatDue reports whether a health or an incarnation has changed since BuildHeartbeats.
 func (h *Host) IsHeartbeatDue() bool { return h.heartbeatDue }
 
+// RequestHeartbeat makes a heartbeat due.
+func (h *Host) RequestHeartbeat() { h.heartbeatDue = true }
+
 // BuildHeartbeats appends one Heartbeat for each hosted worker.
 func (h *Host) BuildHeartbeats(heartbeats []protocol.Heartbeat) []protocol.Heartbeat {
 	h.heartbeatDue = false

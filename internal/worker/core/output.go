@@ -29,6 +29,8 @@ type output struct {
 	// location is the store that has the output. hasPendingWrite says that a write is queued or in progress.
 	location        string
 	hasPendingWrite bool
+	// formerLocations are the other shared stores that have it.
+	formerLocations []string
 	// objectBytes is the charge for its object.
 	objectBytes int
 

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -11,6 +12,12 @@ import (
 
 // A result that no client is waiting for is copied to the result store, and stays in memory too. The Host queues the
 // operations, and its driver carries them out. A location is the driver's name of a store, or "" for none.
+//
+// Two shared locations can be names of one store, and a worker may lack the permission to find out. So a result keeps
+// its copies in former shared stores until it is fetched or expires.
+
+// LocalLocation is the worker's own store. No other location has its keys.
+const LocalLocation = "--data-dir"
 
 const (
 	// storeDelay is the silence after a completion without its Ack at which the gateway counts as gone.
@@ -26,12 +33,14 @@ type StoredResult struct {
 	Location string
 	Name     resultstore.Name
 	Output   resultstore.Output
+	// priority selects the writeQueue of a result of TakeWrite.
+	priority protocol.Priority
 }
 
 type persistence struct {
 	location string
 	// writes has the outputs with hasPendingWrite that the driver has not taken, and the keys of some that are gone.
-	writes   []resultcache.Key
+	writes   [priorityCount]writeQueue
 	removals []StoredResult
 	// loads has the names of pendingReads that the driver has not taken.
 	loads        []resultstore.Name
@@ -56,7 +65,7 @@ func getName(key resultcache.Key, result *resultcache.Result) resultstore.Name {
 // copyResult returns a value that stays valid.
 func copyResult(location string, key resultcache.Key, result *resultcache.Result) StoredResult {
 	output := resultstore.Output{Blocks: result.CopyBlocks(), IsStream: result.Stream}
-	return StoredResult{location, getName(key, result), output}
+	return StoredResult{Location: location, Name: getName(key, result), Output: output}
 }
 
 func (r *StoredResult) toCachedResult(expiry protocol.Time) resultcache.Result {
@@ -75,7 +84,7 @@ func (h *Host) SetResultStore(now protocol.Time, location string) {
 		if stored.needsStore {
 			h.store.queueWrite(stored)
 		}
-		if stored.storingJob != nil && location == "" {
+		if stored.storingJob != nil && (location == "" || location == stored.location) {
 			h.reportStoredCompletion(now, stored.storingJob)
 		}
 	}
@@ -100,7 +109,7 @@ func (s *outputStore) queueWrite(stored *output) {
 	if s.location != "" && stored.location != s.location && !stored.hasPendingWrite {
 		stored.hasPendingWrite = true
 		s.unstoredCount++
-		s.writes = append(s.writes, stored.key)
+		s.enqueueWrite(stored)
 	}
 }
 
@@ -119,8 +128,29 @@ func (s *outputStore) releaseStoredCopy(stored *output) {
 	if stored.hasPendingWrite {
 		s.unstoredCount--
 	}
-	s.queueRemoval(stored.location, getName(stored.key, &stored.Result))
-	stored.location, stored.hasPendingWrite = "", false
+	name := getName(stored.key, &stored.Result)
+	for _, location := range stored.formerLocations {
+		s.queueRemoval(location, name)
+	}
+	s.queueRemoval(stored.location, name)
+	stored.location, stored.formerLocations, stored.hasPendingWrite = "", nil, false
+}
+
+// recordCopy notes that the pending write of an output is durable at location.
+func (s *outputStore) recordCopy(stored *output, location string) {
+	switch former := stored.location; former {
+	case "":
+	case LocalLocation:
+		s.queueRemoval(former, getName(stored.key, &stored.Result))
+	default:
+		stored.formerLocations = append(stored.formerLocations, former)
+	}
+	stored.formerLocations = slices.DeleteFunc(
+		stored.formerLocations,
+		func(other string) bool { return other == location },
+	)
+	stored.location, stored.hasPendingWrite = location, false
+	s.unstoredCount--
 }
 
 func (s *outputStore) queueRemoval(location string, name resultstore.Name) {
@@ -144,17 +174,22 @@ func takeFirst[T any](queue *[]T) (first T, found bool) {
 	return first, true
 }
 
-// TakeWrite returns the next result to write. FinishWrite must follow.
+// TakeWrite returns the next result to write, unless its priority has too many writes. FinishWrite must follow.
 func (h *Host) TakeWrite() (StoredResult, bool) {
 	s := &h.store
-	for key, found := takeFirst(&s.writes); found; key, found = takeFirst(&s.writes) {
-		switch stored := s.outputs[key]; {
-		case stored == nil || !stored.hasPendingWrite:
-		case s.location == "" || s.location == stored.location:
-			stored.hasPendingWrite = false
-			s.unstoredCount--
-		default:
-			return copyResult(s.location, key, &stored.Result), true
+	for index := range s.writes {
+		for queue, priority := &s.writes[index], protocol.Priority(index); queue.canStartWrite(priority); {
+			switch stored := s.outputs[queue.popKey()]; {
+			case stored == nil || !stored.hasPendingWrite:
+			case s.location == "" || s.location == stored.location:
+				stored.hasPendingWrite = false
+				s.unstoredCount--
+			default:
+				write := copyResult(s.location, stored.key, &stored.Result)
+				write.priority = priority
+				queue.activeCost += write.getWriteCost()
+				return write, true
+			}
 		}
 	}
 	return StoredResult{}, false
@@ -163,14 +198,14 @@ func (h *Host) TakeWrite() (StoredResult, bool) {
 // FinishWrite reports the end of a write. One that is not durable is queued again.
 func (h *Host) FinishWrite(now protocol.Time, written StoredResult, isDurable bool) {
 	s, stored := &h.store, h.store.findByName(written.Name)
+	s.writes[written.priority].activeCost -= written.getWriteCost()
 	switch {
 	case stored == nil || !stored.hasPendingWrite:
 		s.queueRemoval(written.Location, written.Name)
 	case !isDurable:
-		s.writes = append(s.writes, stored.key)
+		s.enqueueWrite(stored)
 	default:
-		s.releaseStoredCopy(stored)
-		stored.location = written.Location
+		s.recordCopy(stored, written.Location)
 		s.queueWrite(stored) // The location may have changed meanwhile.
 		if stored.storingJob != nil && !stored.hasPendingWrite {
 			h.reportStoredCompletion(now, stored.storingJob)
@@ -183,7 +218,8 @@ func (h *Host) TakeRemoval() (StoredResult, bool) {
 	s := &h.store
 	for removal, found := takeFirst(&s.removals); found; removal, found = takeFirst(&s.removals) {
 		stored := s.findByName(removal.Name)
-		if stored == nil || !stored.isUnfetched() || removal.Location != stored.location && removal.Location != s.location {
+		if stored == nil || !stored.isUnfetched() ||
+			removal.Location == LocalLocation && stored.location != LocalLocation && s.location != LocalLocation {
 			return removal, true
 		}
 	}

@@ -188,7 +188,7 @@ func TestResultsFollowAChangeOfTheStore(t *testing.T) {
 	f.host.SetResultStore(f.now, "store")
 	f.host.FinishWrite(f.now, write, true)
 	f.host.FinishWrite(f.now, f.takeWrite(t), true)
-	require.Equal(t, []string{"second"}, f.takeRemovals(), "the removal from the first store is obsolete")
+	require.Empty(t, f.takeRemovals(), "both locations may name one store")
 
 	f.sendDispatch(2)
 	f.completeJob(2)

@@ -26,14 +26,17 @@ func (h *Host) finishCompletion(now protocol.Time, job *Job, body []byte) {
 	h.store.removeOverdue(h.OldestResultWindow)
 	finished.session = job.findWaitingClient()
 	isUnawaited := finished.session == nil && !job.dependsOnItsGateway()
+	if isUnawaited && h.store.location != "" {
+		finished.storingJob = job
+	}
 	if isUnawaited || h.stopping {
 		h.store.queueWrite(finished)
 	}
-	if !isUnawaited || h.store.location == "" {
+	if finished.storingJob == nil {
 		h.reportCompletion(now, job, finished)
 		return
 	}
-	job.phase, job.stream, finished.storingJob = phaseStoring, finished, job
+	job.phase, job.stream = phaseStoring, finished
 	job.Worker.storing.pushBack(job)
 	for _, session := range append(slices.Clip(job.stopWaiters), h.GuardSession) {
 		if session != nil {
