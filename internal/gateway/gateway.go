@@ -52,7 +52,7 @@ const (
 	reservedDescriptors = 256
 	// workerDescriptorDivisor sets the fraction of the other descriptors for worker connections.
 	workerDescriptorDivisor = 4
-	maxPredialedWorkers     = 32
+	maxPredialedWorkers     = 4096
 	maxDescriptors          = 1 << 18
 	finalCountsTimeout      = 500 * time.Millisecond
 	// deregistrationTimeout outlasts an election of the control leader.
@@ -381,11 +381,13 @@ func (g *gateway) readMonotonic() time.Duration { return time.Since(g.start) }
 
 func (g *gateway) getClusterTime() protocol.Time { return g.machine.GetClusterTime(g.readMonotonic()) }
 
-// checkReadiness requires the registration and every shard's leader at first, and later only CanServe.
+// checkReadiness requires the registration, every shard's leader and the workers' links at first, and later only
+// CanServe.
 func (g *gateway) checkReadiness() error {
 	g.mutex.Lock()
 	canServe, hasStarted := g.machine.Guards.CanServe(), g.machine.Guards.HasStarted()
 	isRegistered := g.machine.GetCatalog().Gateways.Find(g.endpoint.Incarnation) != nil
+	hasPredialed := g.machine.Workers.HasPredialed()
 	g.mutex.Unlock()
 	switch {
 	case !lifecycle.IsCatalogFresh(g.view.Load().catalog, g.getClusterTime()):
@@ -394,6 +396,8 @@ func (g *gateway) checkReadiness() error {
 		return errors.New("the control group has not yet registered this gateway")
 	case !canServe || !hasStarted && !g.wasReady.Load():
 		return errors.New("a shard has no leader that answers")
+	case !hasPredialed && !g.wasReady.Load():
+		return errors.New("the gateway is still connecting to the workers")
 	}
 	g.wasReady.Store(true)
 	return nil

@@ -26,7 +26,12 @@ const (
 // unless it is reserved. Closing an idle connection instead would race with its client's next request.
 func (s *Server) getSoftLimit() int { return s.MaxConnections - s.MaxConnections/4 }
 
-func (s *Server) isAboveSoftLimit() bool { return s.GetConnectionCount() > s.getSoftLimit() }
+// getSoftLimitExcess leaves out the handshakes. They would otherwise close the connections that make them unnecessary.
+func (s *Server) getSoftLimitExcess() int {
+	return s.GetConnectionCount() - int(s.handshakeCount.Load()) - s.getSoftLimit()
+}
+
+func (s *Server) isAboveSoftLimit() bool { return s.getSoftLimitExcess() > 0 }
 
 // getHeavyLimit returns the count of connections from which those of heavy sources wait to be accepted.
 func (s *Server) getHeavyLimit() int { return s.MaxConnections - s.MaxConnections/16 }

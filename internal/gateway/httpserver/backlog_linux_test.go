@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"runtime"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -23,9 +24,17 @@ func (c *client) readsClose(t *testing.T) bool {
 }
 
 func TestBacklogDefersMostClosesOfSurplusConnections(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // A round then reads only a part of the connections.
+	for _, processorCount := range []int{1, 4, 32} {
+		t.Run(strconv.Itoa(processorCount), func(t *testing.T) {
+			defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(processorCount))
+			requireDeferredCloses(t)
+		})
+	}
+}
+
+func requireDeferredCloses(t *testing.T) {
 	const surplusCount = 4 * responsesPerEarlyClose
-	f := startServerWithLimit(t, time.Minute, 400)
+	f := startServerWithLimit(t, time.Minute, 400) // No round reads all of its connections.
 	waitForConnections := func(count int) {
 		testsupport.WaitUntil(t, time.Minute, 100*time.Microsecond, "the connection count matches",
 			func() bool { return f.GetConnectionCount() == count })

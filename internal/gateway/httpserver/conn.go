@@ -190,18 +190,12 @@ func (c *Conn) evict() {
 
 // start begins to serve the connection, without blocking.
 func (c *Conn) start() {
-	secure, isSecure := c.stream.(*tls.Conn)
-	if !isSecure {
+	if secure, isSecure := c.stream.(*tls.Conn); isSecure {
+		c.server.handshakeCount.Add(1)
+		go c.runHandshake(secure) // It cannot resume after eventloop.ErrWouldBlock.
+	} else {
 		c.park()
-		return
 	}
-	go func() { // A handshake cannot resume after eventloop.ErrWouldBlock.
-		if secure.Handshake() == nil {
-			c.park()
-		} else {
-			c.finish()
-		}
-	}()
 }
 
 // park leaves the connection to the event loop until a request needs a goroutine. A waiting

@@ -98,7 +98,7 @@ func (c *Conn) isSurplus() bool {
 func (c *Conn) countExcessConnections() (excess int) {
 	s := c.server
 	if c.isTemporary && !c.isReserved {
-		excess = max(excess, s.GetConnectionCount()-s.getSoftLimit())
+		excess = max(excess, s.getSoftLimitExcess())
 	}
 	if c.hasFloor {
 		excess = max(excess, int(s.floorConnectionCount.Load())-s.getKeepAliveLimit())

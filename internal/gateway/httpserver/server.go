@@ -85,6 +85,8 @@ type Server struct {
 
 	// floorConnectionCount counts the connections with Conn.hasFloor.
 	connectionCount, floorConnectionCount atomic.Int64
+	// handshakeCount counts the connections whose TLS handshake has not ended.
+	handshakeCount atomic.Int64
 	// These count the HTTP/2 connections that have more input than their last turn could read.
 	reservedBacklogCount, otherBacklogCount atomic.Int64
 

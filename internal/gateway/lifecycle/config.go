@@ -35,7 +35,7 @@ type Config struct {
 	FlushInterval time.Duration
 	// MaxWorkerLinks limits the connections to worker processes.
 	MaxWorkerLinks int
-	// MaxPredialedWorkers is the count of worker processes up to which all are dialed in advance.
+	// MaxPredialedWorkers limits the worker processes that are dialed in advance.
 	MaxPredialedWorkers int
 	// Name, Endpoint and Memory are only reported to the guards.
 	Name, Endpoint string

@@ -8,11 +8,8 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
-// linkIdleTimeout closes a link without calls.
+// linkIdleTimeout closes a link without calls, unless predial would open it again.
 const linkIdleTimeout = 5 * time.Minute
-
-// predialInterval is the time between two searches for worker processes without a link.
-const predialInterval = 500 * time.Millisecond
 
 // linkPool holds at most one open link for each name, and Config.MaxWorkerLinks in all.
 type linkPool struct {
@@ -25,11 +22,9 @@ type linkPool struct {
 	bulkCount int           // in byName
 	streamGap time.Duration // see WorkerClient.SetStreamGap
 
-	nextScan, nextPredial time.Duration
-	nextCheck             time.Duration // see holdCall
-	// predialAddresses is listAddresses at the workersVersion predialVersion.
-	predialAddresses []string
-	predialVersion   uint64
+	nextScan  time.Duration
+	nextCheck time.Duration // see holdCall
+	predialer predialer
 }
 
 // linkUser is the part of WorkerClient that a linkPool calls.
@@ -148,41 +143,12 @@ func (p *linkPool) redial(link *Link) {
 	}
 	p.close(link)
 	worker := p.catalog.GetWorker(link.workerID)
-	if (worker == nil || !worker.CountsAsCapacity()) && !slices.Contains(p.predialAddresses, link.Address) {
+	if (worker == nil || !worker.CountsAsCapacity()) && !p.predialer.nameSet[link.name] {
 		return
 	}
 	if next := p.acquire(link.name, link.usedAt); next != nil {
 		next.workerID, next.suspected = link.workerID, true
 	}
-}
-
-// predial connects to every worker process before a request needs it, if there are at most MaxPredialedWorkers. When
-// load begins, each would otherwise run the TLS handshakes of all gateways at once.
-func (p *linkPool) predial() {
-	if p.predialVersion != p.workersVersion {
-		p.predialVersion = p.workersVersion
-		p.predialAddresses = listAddresses(p.catalog.Workers, p.config.MaxPredialedWorkers)
-	}
-	for _, address := range p.predialAddresses {
-		for _, isBulk := range [...]bool{false, true} {
-			if len(p.byName) < p.config.MaxWorkerLinks {
-				p.acquire(linkName{address, isBulk}, p.now)
-			}
-		}
-	}
-}
-
-// listAddresses returns the addresses of the live workers, or nil if there are more than maxCount.
-func listAddresses(workers catalog.List[catalog.Worker], maxCount int) (addresses []string) {
-	for worker := range workers.All() {
-		if worker.CountsAsCapacity() && !slices.Contains(addresses, worker.Address) {
-			addresses = append(addresses, worker.Address)
-			if len(addresses) > maxCount {
-				return nil
-			}
-		}
-	}
-	return addresses
 }
 
 func (p *linkPool) sendOptions(link *Link) {
@@ -196,10 +162,7 @@ func (p *linkPool) tick() {
 		return
 	}
 	p.nextScan = p.now + linkTickInterval
-	if p.now >= p.nextPredial {
-		p.nextPredial = p.now + predialInterval
-		p.predial()
-	}
+	p.predial()
 	ownDelay := p.getOwnDelay()
 	for _, link := range p.all {
 		if link.acks.isFlushDue(p.now) {
@@ -211,7 +174,7 @@ func (p *linkPool) tick() {
 		}
 		if !link.connected || len(link.getCalls()) > 0 || link.suspected {
 			p.checkSilence(link, ownDelay)
-		} else if p.now-link.usedAt > linkIdleTimeout {
+		} else if p.now-link.usedAt > linkIdleTimeout && !p.predialer.nameSet[link.name] {
 			p.close(link)
 		}
 	}

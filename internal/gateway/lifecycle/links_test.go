@@ -11,13 +11,9 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
-func TestOnlyASmallFleetIsDialedInAdvance(t *testing.T) {
+func TestSmallFleetIsDialedInAdvanceWithBothLinks(t *testing.T) {
 	h := newHarness(t, 1, RouteDirect)
-	h.config.MaxWorkerLinks, h.config.MaxPredialedWorkers = 10, 1
-	h.runFor(predialInterval + 2*linkTickInterval)
-	require.Empty(t, h.dialed)
-
-	h.config.MaxPredialedWorkers = 2
+	h.config.MaxWorkerLinks, h.config.MaxPredialedWorkers = 10, 2
 	h.publish(catalog.Change{Workers: []catalog.Worker{newWorker(1, "worker-a")}})
 	h.runFor(predialInterval + 2*linkTickInterval)
 	require.Len(t, h.dialed, 4)
@@ -175,6 +171,7 @@ func TestAssignmentDoesNotWaitForTheRedialOfAnUnreachableWorker(t *testing.T) {
 		},
 		"predial times out": func(h *harness) {
 			h.config.MaxWorkerLinks, h.config.MaxPredialedWorkers = 10, 10
+			h.publish(catalog.Change{Workers: []catalog.Worker{newWorker(1, "worker-a")}})
 			h.runFor(predialInterval + linkCloseTimeout + 4*linkTickInterval)
 		},
 	} {

@@ -42,9 +42,11 @@ type event struct {
 type Loop struct {
 	poller *poller
 	start  time.Time
-	// waiting and pacer are owned by Run.
+	// waiting, pacer and cores are owned by Run.
 	waiting readyQueues
 	pacer   pacer
+	cores   coreMeter
+	tasks   taskScheduler
 	// roundRequested is set from RequestRound until the next call of finishRound.
 	roundRequested atomic.Bool
 	// skipsSleep is set from SkipSleep to the end of its round.
@@ -100,6 +102,7 @@ func (l *Loop) SkipSleep() { l.skipsSleep = true }
 // the longest delay before the next one.
 func (l *Loop) Run(ctx context.Context, finishRound func() time.Duration) {
 	defer l.poller.close()
+	defer l.tasks.stop()
 	defer context.AfterFunc(ctx, l.RequestRound)()
 	var events []event
 	var ready []*Socket
@@ -120,7 +123,7 @@ func (l *Loop) Run(ctx context.Context, finishRound func() time.Duration) {
 		if isDrained {
 			drainedAt = roundStart.Sub(l.start)
 		}
-		ready, hasBacklog = l.waiting.take(ready[:0])
+		ready, hasBacklog = l.waiting.take(ready[:0], l.measureRoundCores(roundStart.Sub(l.start)))
 		l.backlogCount.Store(int64(l.waiting.countSockets()))
 		runWeightedBatch(len(ready), sumWeights(ready), handleInput)
 		clear(ready)
@@ -131,9 +134,12 @@ func (l *Loop) Run(ctx context.Context, finishRound func() time.Duration) {
 			return
 		}
 
-		switch isPaced := l.pacer.countRound(roundStart, time.Since(roundStart), len(events)); {
-		case hasBacklog || l.skipsSleep || !isDrained || l.hasRescheduled():
-			if hasYielded = time.Since(runStart) >= yieldInterval || runtime.GOMAXPROCS(0) == 1; hasYielded {
+		roundTime := time.Since(roundStart)
+		hasGranted := l.tasks.endRound(
+			roundStart.Sub(l.start)+roundTime, roundTime, l.waiting.hasBacklog(PriorityPreferred), &l.cores)
+		switch isPaced := l.pacer.countRound(roundStart, roundTime, len(events)); {
+		case hasBacklog || hasGranted || l.skipsSleep || !isDrained || l.hasRescheduled():
+			if hasYielded = hasGranted || time.Since(runStart) >= yieldInterval || runtime.GOMAXPROCS(0) == 1; hasYielded {
 				runtime.Gosched()
 			}
 			events = l.poller.poll(events[:0], false)
@@ -147,6 +153,14 @@ func (l *Loop) Run(ctx context.Context, finishRound func() time.Duration) {
 			l.isWaiting.Store(false)
 		}
 	}
+}
+
+// measureRoundCores returns the count of cores for which the round is sized. A round with few sockets needs no sample.
+func (l *Loop) measureRoundCores(now time.Duration) float64 {
+	if l.waiting.countSockets() <= bulkBudgetBytes/readBudgetBytes {
+		return 1
+	}
+	return min(max(l.cores.measureCores(now), 1), maxRoundCores)
 }
 
 // queueEvents records the events, which are newer than notBefore, and queues the sockets that need a handler call.

@@ -1,7 +1,6 @@
 package eventloop
 
 import (
-	"runtime"
 	"syscall"
 	"time"
 
@@ -19,7 +18,7 @@ const (
 	// PriorityBulk is for a peer's best-effort transfers. It gets socketsPerRound, which share bulkBudgetBytes.
 	PriorityBulk
 	// PriorityPreferred, PriorityNormal and PriorityLow each get socketsPerRound, so a backlog in one
-	// does not delay the others.
+	// does not delay the others. During a backlog of PriorityPreferred, the other two get less: see backlogDivisors.
 	PriorityPreferred
 	PriorityNormal
 	PriorityLow
@@ -27,11 +26,18 @@ const (
 )
 
 const (
-	// socketsPerRound, for each processor, keeps a round to a few milliseconds.
+	// socketsPerRound, for each core that the process gets, keeps a round to a few milliseconds.
 	socketsPerRound = 64
+	// maxRoundCores keeps a priority's share well below maxEventsPerPoll. Otherwise a backlog would stay in the kernel,
+	// which has one queue for all.
+	maxRoundCores = 4
 	// maxRecentInputAge is the wait up to which input counts as recent.
 	maxRecentInputAge = 15 * time.Millisecond
 )
+
+// backlogDivisors reduce the shares of a round that leaves PriorityPreferred sockets waiting. With equal shares, a flood
+// would take half of the loop. With none, it would starve the new connections of preferred clients.
+var backlogDivisors = [priorityCount]int{PriorityBulk: 1, PriorityPreferred: 1, PriorityNormal: 8, PriorityLow: 16}
 
 // SetPriority applies from the socket's next event.
 func (s *Socket) SetPriority(priority Priority) { s.priority.Store(int32(priority)) }
@@ -83,14 +89,22 @@ func (r *readyQueues) countSockets() (count int) {
 	return count
 }
 
-// take moves one round's sockets to ready, and reports whether more are waiting.
-func (r *readyQueues) take(ready []*Socket) (_ []*Socket, hasBacklog bool) {
+func (r *readyQueues) hasBacklog(priority Priority) bool {
+	return len(r.queues[priority]) > r.heads[priority]
+}
+
+// take moves the sockets of one round on coreCount cores to ready, and reports whether more are waiting.
+func (r *readyQueues) take(ready []*Socket, coreCount float64) (_ []*Socket, hasBacklog bool) {
 	for priority, queue := range r.queues {
 		taken := queue[r.heads[priority]:]
-		if Priority(priority) != PriorityPeer && len(taken) > socketsPerRound {
-			taken = taken[:min(len(taken), socketsPerRound*runtime.GOMAXPROCS(0))]
+		if Priority(priority) != PriorityPeer {
+			share := int(socketsPerRound * coreCount)
+			if r.hasBacklog(PriorityPreferred) {
+				share /= backlogDivisors[priority]
+			}
+			taken = taken[:min(len(taken), share)]
 		}
-		readBudget := getReadBudget(Priority(priority), len(taken))
+		readBudget := getReadBudget(Priority(priority), len(taken), coreCount)
 		spareBudget := max(bulkBudgetBytes/max(len(taken), 1)-readBudget, 0)
 		for _, socket := range taken {
 			socket.isQueued, socket.roundBudget, ready = false, readBudget, append(ready, socket)

@@ -5,7 +5,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -15,16 +14,16 @@ import (
 const (
 	// readBudgetBytes is the input of one socket in one round, so that a large transfer does not delay the others.
 	readBudgetBytes = 256 << 10
-	// bulkBudgetBytes, for each processor, is the input of all PriorityBulk sockets in one round: about a millisecond.
+	// bulkBudgetBytes, for each core, is the input of all PriorityBulk sockets in one round: about a millisecond.
 	bulkBudgetBytes = 1 << 20
 )
 
 // getReadBudget returns the input of each of a round's socketCount sockets of one priority.
-func getReadBudget(priority Priority, socketCount int) int {
+func getReadBudget(priority Priority, socketCount int, coreCount float64) int {
 	if priority != PriorityBulk || socketCount*readBudgetBytes <= bulkBudgetBytes {
 		return readBudgetBytes
 	}
-	return min(bulkBudgetBytes*runtime.GOMAXPROCS(0)/socketCount, readBudgetBytes)
+	return min(int(bulkBudgetBytes*coreCount)/socketCount, readBudgetBytes)
 }
 
 // ErrWouldBlock is the result of a Read inside a Serve handler when no input is left for this round.
@@ -59,6 +58,8 @@ type Socket struct {
 	readBudget   int
 	// isServing is set while Read must not block.
 	isServing bool
+	// task is that of RunHandshake, or nil. It belongs to the reader.
+	task *Task
 	// next is that of ServeThen, until it is started.
 	next atomic.Pointer[func()]
 
@@ -214,12 +215,20 @@ func (s *Socket) Read(buffer []byte) (int, error) {
 		}
 		if count, err := s.tryRead(buffer); err != ErrWouldBlock {
 			s.readBudget -= count
+			if s.task != nil && err == nil {
+				if err := s.beginTurn(); err != nil {
+					return 0, err
+				}
+			}
 			return count, err
 		}
 		s.applyLowWaterMark()
 		if s.isServing {
 			return 0, ErrWouldBlock
-		} else if err := s.reader.wait(); err != nil {
+		} else if s.task != nil {
+			s.task.EndTurn()
+		}
+		if err := s.reader.wait(); err != nil {
 			return 0, err
 		}
 	}

@@ -46,7 +46,7 @@ func TestPostponedInputWaitsForTheGapUnlessItsPeerHangsUp(t *testing.T) {
 	loop.setSocket(0, socket)
 	isReady := func(now time.Duration, events ...event) bool {
 		loop.queueEvents(now, events, 0)
-		ready, _ := loop.waiting.take(nil)
+		ready, _ := loop.waiting.take(nil, 1)
 		socket.mayHaveInput.Store(socket.mayHaveInput.Load() && len(ready) == 0)
 		return len(ready) == 1
 	}

@@ -180,7 +180,7 @@ func (e *Endpoint) handshake(ctx context.Context, raw net.Conn, isOutbound bool,
 	// A certificate that replaces this one during the handshake is presented again later, which is harmless.
 	conn := &Conn{socket: socket, tls: wrap(socket, config), initialExpiry: e.Credentials.GetExpiry()}
 	if err == nil {
-		err = conn.tls.Handshake()
+		err = e.runTLSHandshake(conn.tls, raw, isOutbound)
 	}
 	if err == nil {
 		conn.Peer = pki.GetPeerIdentity(conn.tls.ConnectionState())
@@ -196,6 +196,19 @@ func (e *Endpoint) handshake(ctx context.Context, raw net.Conn, isOutbound bool,
 		return nil, 0, err
 	}
 	return conn, label, nil
+}
+
+// runTLSHandshake computes in the turns of the loop, if there is one, so that many handshakes delay no open connection.
+func (e *Endpoint) runTLSHandshake(secure *tls.Conn, raw net.Conn, isOutbound bool) error {
+	polled, isPolled := raw.(*eventloop.Socket)
+	if !isPolled {
+		return secure.Handshake()
+	}
+	task := e.Loop.NewTask(eventloop.PriorityPeer, isOutbound)
+	if isOutbound { // The client generates its keys before its first read.
+		task.BeginTurn()
+	}
+	return polled.RunHandshake(task, secure.Handshake)
 }
 
 func (c *Conn) startFraming() {

@@ -1,0 +1,30 @@
+package httpserver
+
+import (
+	"crypto/tls"
+
+	"github.com/floorguard/floorguard/internal/net/eventloop"
+)
+
+// runHandshake computes in the turns of an eventloop.Task. A handshake costs up to 30 requests, and each response that
+// it delays makes an HTTP/1.1 client open another connection. So open connections go first, and sources take turns.
+func (c *Conn) runHandshake(secure *tls.Conn) {
+	err := c.socket.RunHandshake(c.server.Loop.NewTask(c.chooseHandshakePriority(), c.source), secure.Handshake)
+	c.server.handshakeCount.Add(-1)
+	if err == nil {
+		c.park()
+	} else {
+		c.finish()
+	}
+}
+
+// chooseHandshakePriority prefers a source with reserved connections even if it is heavy, as a delay makes it.
+func (c *Conn) chooseHandshakePriority() eventloop.Priority {
+	switch {
+	case c.source.reservedCount.Load() > 0:
+		return eventloop.PriorityPreferred
+	case c.source.isHeavy.Load():
+		return eventloop.PriorityLow
+	}
+	return eventloop.PriorityNormal
+}

@@ -1,0 +1,95 @@
+package eventloop
+
+import (
+	"container/list"
+	"io"
+	"net"
+	"time"
+)
+
+// Task is a computation that is too long for a handler, such as a TLS handshake. It runs on its caller's goroutine, in
+// turns that the loop grants. The Go scheduler alone would give a thousand of them a thousand times the loop's share.
+// A task belongs to one goroutine, which must not block during a turn.
+type Task struct {
+	loop     *Loop
+	priority Priority
+	key      any
+	granted  chan struct{}
+	hasTurn  bool
+	// hasStarted says that the task has had a turn.
+	hasStarted bool
+
+	// taskScheduler.mutex protects the fields below. element is nil unless the task waits. since is the start of its
+	// wait or turn, from Loop.start.
+	element *list.Element
+	since   time.Duration
+}
+
+// NewTask returns a task without a turn. Within a priority, the tasks of different keys take turns in rotation.
+// key must be comparable.
+func (l *Loop) NewTask(priority Priority, key any) *Task {
+	return &Task{loop: l, priority: priority, key: key, granted: make(chan struct{}, 1)}
+}
+
+// BeginTurn waits for a turn, unless the task has one.
+func (t *Task) BeginTurn() { _ = t.beginTurn(nil, func() error { return nil }) }
+
+// beginTurn is BeginTurn, but gives up with the error of checkCancelled, which it calls after each signal.
+func (t *Task) beginTurn(signal <-chan struct{}, checkCancelled func() error) error {
+	if t.hasTurn {
+		return nil
+	} else if err := checkCancelled(); err != nil {
+		return err
+	}
+	if !t.loop.tasks.addTask(t, time.Since(t.loop.start)) {
+		t.loop.RequestRound()
+	}
+	for !t.hasTurn {
+		select {
+		case <-t.granted:
+			t.hasTurn = true
+		case <-signal:
+		}
+		if err := checkCancelled(); err != nil {
+			if !t.hasTurn && !t.loop.tasks.removeTask(t) {
+				<-t.granted
+				t.hasTurn = true
+			}
+			t.EndTurn()
+			return err
+		}
+	}
+	t.hasStarted = true
+	return nil
+}
+
+// EndTurn ends the task's turn, if it has one.
+func (t *Task) EndTurn() {
+	if t.hasTurn {
+		t.hasTurn = false
+		if needsRound := t.loop.tasks.endTurn(t, time.Since(t.loop.start)); needsRound {
+			t.loop.RequestRound()
+		}
+	}
+}
+
+// RunHandshake calls handshake as the socket's reader. Each Read that returns input begins a turn of task, and each that
+// waits ends it. If the peer closes before the first turn, the Read fails, so nothing is computed for a client that
+// has left. It may close after its last message.
+func (s *Socket) RunHandshake(task *Task, handshake func() error) error {
+	s.task = task
+	defer func() { s.task = nil }()
+	defer task.EndTurn()
+	return handshake()
+}
+
+func (s *Socket) beginTurn() error {
+	return s.task.beginTurn(s.reader.signal, func() error {
+		if s.IsClosed() {
+			return net.ErrClosed
+		} else if !s.task.hasStarted && s.hasHangup.Load() {
+			return io.EOF
+		}
+		return nil
+	})
+}
