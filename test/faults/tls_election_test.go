@@ -149,7 +149,8 @@ func TestTLSGatewayRecoversFromItsStartAndFromAnElection(t *testing.T) {
 
 	file := cluster.GetFile()
 	const body = `{"model":"sim","max_tokens":16,"messages":[{"role":"user","content":"Hello"}]}`
-	client := &openLoopClient{address: file.FindNode("gateway-1").Address, config: config, idle: make(chan net.Conn, 1<<16),
+	client := &openLoopClient{address: file.FindNode("gateway-1").Address, config: config,
+		idle: make(chan net.Conn, 1<<16),
 		request: fmt.Sprintf("POST /v1/chat/completions HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n"+
 			"Content-Length: %d\r\n\r\n%s", file.APIKeys["acme"], len(body), body)}
 	var load sync.WaitGroup

@@ -8,8 +8,8 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
-// A gateway connects to the worker processes before its requests need them. A handshake costs ten requests, so the first
-// load on a thousand processes would otherwise wait for most of a second.
+// A gateway connects to the worker processes before its requests need them. A handshake costs ten requests, so the
+// first load on a thousand processes would otherwise wait for most of a second.
 const (
 	// predialInterval is the least time between the starts of two passes over the processes.
 	predialInterval = 500 * time.Millisecond

@@ -35,8 +35,8 @@ const (
 	maxRecentInputAge = 15 * time.Millisecond
 )
 
-// backlogDivisors reduce the shares of a round that leaves PriorityPreferred sockets waiting. With equal shares, a flood
-// would take half of the loop. With none, it would starve the new connections of preferred clients.
+// backlogDivisors reduce the shares of a round that leaves PriorityPreferred sockets waiting. With equal shares, a
+// flood would take half of the loop. With none, it would starve the new connections of preferred clients.
 var backlogDivisors = [priorityCount]int{PriorityBulk: 1, PriorityPreferred: 1, PriorityNormal: 8, PriorityLow: 16}
 
 // SetPriority applies from the socket's next event.

@@ -73,9 +73,9 @@ func (t *Task) EndTurn() {
 	}
 }
 
-// RunHandshake calls handshake as the socket's reader. Each Read that returns input begins a turn of task, and each that
-// waits ends it. If the peer closes before the first turn, the Read fails, so nothing is computed for a client that
-// has left. It may close after its last message.
+// RunHandshake calls handshake as the socket's reader. Each Read that returns input begins a turn of task, and each
+// that waits ends it. If the peer closes before the first turn, the Read fails, so nothing is computed for a client
+// that has left. It may close after its last message.
 func (s *Socket) RunHandshake(task *Task, handshake func() error) error {
 	s.task = task
 	defer func() { s.task = nil }()
