@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/audit"
 	"github.com/floorguard/floorguard/internal/storage/audit/remote"
 )
@@ -86,8 +87,9 @@ func (v timeValue) String() string {
 	return v.Format(time.RFC3339Nano)
 }
 
-func (v timeValue) Set(text string) (err error) {
-	*v.Time, err = audit.ParseBound(text)
+func (v timeValue) Set(text string) error {
+	parsed, err := audit.ParseBound(text)
+	*v.Time = protocol.ClampTime(parsed)
 	return err
 }
 

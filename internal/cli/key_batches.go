@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/floorguard/floorguard/internal/guard/admin"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 const (
@@ -169,6 +170,7 @@ func parseKeyHash(header, row []string) (hash admin.KeyHash, err error) {
 			if hash.Expires, err = time.Parse(time.RFC3339, value); value != "" && err != nil {
 				return hash, errors.New("expires must be empty or a time such as 2027-02-01T00:00:00Z")
 			}
+			hash.Expires = protocol.ClampTime(hash.Expires)
 		}
 	}
 	_, err = hash.Parse()

@@ -161,7 +161,7 @@ func (x *exchange) getBodyWrapper() (prefix, suffix []byte) {
 	if x.Kind == lifecycle.KindExecute {
 		return nil, nil
 	}
-	return openResponseField(encodeJSON(x.newStatusObject())), []byte("}")
+	return openResponseField(x.newStatusObject().encode()), []byte("}")
 }
 
 // endBody ends the response that writeBodyPart began; code is the label of the response metric.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"encoding/json"
+	"net/http"
 
 	"github.com/tidwall/gjson"
 
@@ -59,22 +60,41 @@ type statusObject struct {
 	Class     string          `json:"class"`
 	Window    protocol.Window `json:"window"`
 	State     string          `json:"state"`
-	Error     json.RawMessage `json:"error"`
 	Billed    bool            `json:"billed"`
 	Usage     *tokenUsage     `json:"usage"`
-	// BackendError is the model server's own error object, while the worker has it.
-	BackendError json.RawMessage `json:"backend_error,omitempty"`
-	// ResponseError says why a completed request has no response.
-	ResponseError json.RawMessage `json:"response_error,omitempty"`
+	// failure is nil unless State is "failed".
+	failure *apiError
+	// backendError is the model server's own error object, while the worker has it.
+	backendError json.RawMessage
+	// responseError says why a completed request has no response.
+	responseError *apiError
 }
 
-// encodeJSON encodes one of this file's types, which cannot fail.
-func encodeJSON(value any) []byte {
+// encode cannot fail: the exported fields have only strings, integers and booleans.
+func (s statusObject) encode() []byte {
+	encoded, _ := json.Marshal(s)
+	encoded = append(encoded[:len(encoded)-1], `,"error":`...)
+	if s.failure != nil {
+		encoded = s.failure.appendObject(encoded)
+	} else {
+		encoded = append(encoded, "null"...)
+	}
+	if s.backendError != nil {
+		encoded = append(append(encoded, `,"backend_error":`...), s.backendError...)
+	}
+	if s.responseError != nil {
+		encoded = s.responseError.appendObject(append(encoded, `,"response_error":`...))
+	}
+	return append(encoded, '}')
+}
+
+// encodeJSON returns the body of a response, or its error.
+func encodeJSON(value any) ([]byte, *apiError) {
 	encoded, err := json.Marshal(value)
 	if err != nil {
-		panic(err)
+		return nil, &apiError{http.StatusInternalServerError, "internal_error", "", "encode the response: " + err.Error()}
 	}
-	return encoded
+	return encoded, nil
 }
 
 // serveFromCatalog answers on the connection's goroutine with a value that was read from the catalog.
@@ -82,8 +102,12 @@ func (x *exchange) serveFromCatalog(value any) *apiError {
 	if failure := x.requireFreshCatalog(nil); failure != nil {
 		return failure
 	}
+	body, failure := encodeJSON(value)
+	if failure != nil {
+		return failure
+	}
 	conn := x.conn
-	x.writeSuccess(new(responseScratch), encodeJSON(value))
+	x.writeSuccess(new(responseScratch), body)
 	conn.Flush()
 	return nil
 }
@@ -108,7 +132,7 @@ func (x *exchange) serveModel(name string) *apiError {
 }
 
 // renderUsage takes a nil period for the totals of all time.
-func (x *exchange) renderUsage(sums []protocol.UsageRow, period *usagePeriod) []byte {
+func (x *exchange) renderUsage(sums []protocol.UsageRow, period *usagePeriod) ([]byte, *apiError) {
 	state, rows := x.gateway.view.Load().catalog, []usageRow{}
 	var totals usageTotals
 	indexes := map[usageRow]int{}
@@ -131,6 +155,15 @@ func (x *exchange) renderUsage(sums []protocol.UsageRow, period *usagePeriod) []
 	}{state.GetTenant(x.Attempt.Tenant).Name, period, totals, rows})
 }
 
+// writeResult writes body, unless there is a failure.
+func (x *exchange) writeResult(body []byte, failure *apiError) {
+	if failure != nil {
+		x.writeError(&x.gateway.scratch, failure)
+	} else {
+		x.writeSuccess(&x.gateway.scratch, body)
+	}
+}
+
 func (x *exchange) newStatusObject() statusObject {
 	outcome := &x.Status.Outcome
 	status := statusObject{
@@ -148,7 +181,7 @@ func (x *exchange) newStatusObject() statusObject {
 	case outcome.Cause == protocol.CodeNone:
 		status.State = "completed"
 	default:
-		status.State, status.Error = "failed", x.gateway.newOutcomeError(&x.Status).appendObject(nil)
+		status.State, status.failure = "failed", x.gateway.newOutcomeError(&x.Status)
 	}
 	if status.Billed {
 		status.Usage = &tokenUsage{
@@ -164,15 +197,15 @@ func (x *exchange) newStatusObject() statusObject {
 func (x *exchange) renderStatus() []byte {
 	status := x.newStatusObject()
 	if x.Status.Outcome.BackendStatus != 0 {
-		status.BackendError = findErrorObject(x.Delivery.Response)
+		status.backendError = findErrorObject(x.Delivery.Response)
 	} else if len(x.Delivery.Response) > 0 && status.State == "completed" {
-		return append(append(openResponseField(encodeJSON(status)), x.Delivery.Response...), '}')
+		return append(append(openResponseField(status.encode()), x.Delivery.Response...), '}')
 	}
 	needsResponse := status.State == "completed" && !x.Status.Stream && !x.Async
 	if failure := x.findOutputFailure(); failure != nil && (needsResponse || x.Status.IsCredited) {
-		status.ResponseError = failure.appendObject(nil)
+		status.responseError = failure
 	}
-	return encodeJSON(status)
+	return status.encode()
 }
 
 // findErrorObject returns the object "error" of body, or nil. A worker truncates a body that exceeds one block.

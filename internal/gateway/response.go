@@ -244,7 +244,7 @@ func (g *gateway) Finish(request *lifecycle.Request) {
 	case x.Delivery.StreamedBytes > 0 && !x.Attempt.Stream:
 		x.endBody(successLabel)
 	case x.Kind == lifecycle.KindUsage:
-		x.writeSuccess(&g.scratch, x.renderUsage(x.Usage, nil))
+		x.writeResult(x.renderUsage(x.Usage, nil))
 	case x.Kind != lifecycle.KindExecute:
 		x.writeSuccess(&g.scratch, x.renderStatus())
 	case x.Attempt.Stream:

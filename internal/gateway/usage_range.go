@@ -68,6 +68,7 @@ func parseUsageBounds(parameters url.Values) (bounds audit.Query, failure *apiEr
 		if *bound, err = audit.ParseBound(parameters.Get(name)); err != nil && parameters.Has(name) {
 			return bounds, newInvalidRequest(name, "the query parameter %q is invalid: %s", name, err)
 		}
+		*bound = protocol.ClampTime(*bound)
 	}
 	if !bounds.To.IsZero() && bounds.From.After(bounds.To) {
 		return bounds, newInvalidRequest("from", `the query parameter "from" is after "to"`)
@@ -126,7 +127,7 @@ func (q *usageRangeQuery) sumShards(ctx context.Context) (body []byte, failure *
 	// The catalog describes only the latest restore, so it cannot show that an earlier range is whole.
 	mayLackData := current.Restore.Epoch != 0 && selected.MayPrecede(current.Restore.ResumedAt.Add(resumeMargin))
 	isFinal := total.OpenTickets == 0 && selected.HasEnded(now) && !mayLackData
-	return q.x.renderUsage(total.Rows, &usagePeriod{bounds.From, bounds.To, isFinal, total.OpenTickets}), nil
+	return q.x.renderUsage(total.Rows, &usagePeriod{bounds.From, bounds.To, isFinal, total.OpenTickets})
 }
 
 // newAuditSource returns a client of the admin addresses of the shard's replicas.
@@ -158,11 +159,7 @@ func (q *usageRangeQuery) finish(body []byte, failure *apiError) {
 		return
 	}
 	g.markClientDirty(x.conn)
-	if failure != nil {
-		x.writeError(&g.scratch, failure)
-	} else {
-		x.writeSuccess(&g.scratch, body)
-	}
+	x.writeResult(body, failure)
 }
 
 // HandleEviction implements httpserver.DisconnectListener.

@@ -178,7 +178,9 @@ func (f *TenantsFile) validate(document *Document) error {
 
 func (t Tenant) validateContracts(document *Document, tenantPath []any) error {
 	models := map[string]bool{}
-	for index, contract := range t.Contracts {
+	for index := range t.Contracts {
+		contract := &t.Contracts[index]
+		contract.StartsAt, contract.EndsAt = protocol.ClampTime(contract.StartsAt), protocol.ClampTime(contract.EndsAt)
 		path := slices.Concat(tenantPath, []any{"contracts", index})
 		if err := CheckName(contract.Model); err != nil {
 			return document.Errorf(append(path, "model"), "tenant %q: model %w", t.Name, err)

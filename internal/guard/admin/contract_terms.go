@@ -24,7 +24,9 @@ func convertContract(contract *config.Contract) (control.ContractSpec, error) {
 }
 
 // convertBound returns 0 for the zero time.
-func convertBound(bound time.Time) protocol.Window { return protocol.Window(max(bound.Unix(), 0)) }
+func convertBound(bound time.Time) protocol.Window {
+	return protocol.Window(max(protocol.ClampTime(bound).Unix(), 0))
+}
 
 func hasEnded(contract *config.Contract, current *catalog.Catalog) bool {
 	end := convertBound(contract.EndsAt)

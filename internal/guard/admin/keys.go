@@ -96,7 +96,7 @@ func (k *KeyHash) Parse() (catalog.Key, error) {
 		return key, fmt.Errorf("label %w", err)
 	}
 	if !k.Expires.IsZero() {
-		if key.Expires = protocol.Window(k.Expires.Unix()).Start(); key.Expires <= 0 {
+		if key.Expires = protocol.Window(protocol.ClampTime(k.Expires).Unix()).Start(); key.Expires <= 0 {
 			return key, errors.New("expires must be after 1970")
 		}
 	}

@@ -73,6 +73,7 @@ func (s *server) revokeCertificates(ctx context.Context, r *request) (any, error
 		return nil, fmt.Errorf("issued_until is %s, expected a time within %s of the cluster's, %s",
 			body.IssuedUntil.UTC().Format(time.RFC3339), maxRevocationLead, now.Format(time.RFC3339))
 	}
+	body.IssuedUntil = body.IssuedUntil.UTC()
 	revocation := protocol.Revocation{Name: body.Name, IssuedUntil: protocol.Time(body.IssuedUntil.UnixMicro())}
 	var groups []groupVoters
 	if current := s.node.GetCatalog(); current.FindMember(body.Name) != nil {

@@ -209,7 +209,13 @@ func writeResponse(writer http.ResponseWriter, result any, err error) {
 	} else if result == nil {
 		result = struct{}{}
 	}
-	_ = json.NewEncoder(writer).Encode(result) // The client detects a truncated body.
+	body, err := json.Marshal(result)
+	if err != nil {
+		slog.Error("encoding an admin response failed", "error", err)
+		writeResponse(writer, nil, &Error{http.StatusInternalServerError, "encode the response: " + err.Error()})
+		return
+	}
+	_, _ = writer.Write(append(body, '\n')) // The client detects a truncated body.
 }
 
 // getStatusCode returns 503 for an error that a repeated request may overcome, and 422 for a refusal.

@@ -64,7 +64,7 @@ func CreateKeys(keys []catalog.Key) Command {
 				key.ID, key.Created = getNextKeyID(current)+protocol.KeyID(len(change.Keys)), change.Time
 				change.Keys, added[key.Hash] = append(change.Keys, key), &key
 			case stored.Tenant != key.Tenant || stored.Label != key.Label || stored.ReadOnly != key.ReadOnly ||
-				stored.Expires != key.Expires:
+				!stored.Expires.UTC().Equal(key.Expires.UTC()):
 				return fmt.Errorf("sha256 %x already belongs to key %d, with other fields", key.Hash, stored.ID)
 			}
 		}

@@ -79,8 +79,25 @@ func (t Time) Add(duration time.Duration) Time { return t + Time(duration/time.M
 // Sub returns t-earlier.
 func (t Time) Sub(earlier Time) time.Duration { return time.Duration(t-earlier) * time.Microsecond }
 
-// UTC converts t to a time.Time.
-func (t Time) UTC() time.Time { return time.UnixMicro(int64(t)).UTC() }
+// UTC converts t to a time.Time within the range of ClampTime, which a time that 0.4.0 has stored may exceed.
+func (t Time) UTC() time.Time { return ClampTime(time.UnixMicro(int64(t))) }
+
+// The first and the last second that RFC 3339 can express in UTC.
+var (
+	minEncodableTime = time.Date(0, time.January, 1, 0, 0, 0, 0, time.UTC)
+	maxEncodableTime = time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC)
+)
+
+// ClampTime returns the nearest UTC time that JSON can encode. Databases write "never" as the end of the year 9999 in
+// their own zone, which can be in the year 10000 in UTC.
+func ClampTime(instant time.Time) time.Time {
+	if instant.Before(minEncodableTime) {
+		return minEncodableTime
+	} else if instant.After(maxEncodableTime) {
+		return maxEncodableTime
+	}
+	return instant.UTC()
+}
 
 // Start returns the first instant of the window.
 func (w Window) Start() Time { return Time(w) * 1e6 }

@@ -293,7 +293,7 @@ func (c *Catalog) applyChange(change *Change, reusesWorkers bool) *Catalog {
 	next.Revocations, _ = c.Revocations.Merge(change.Revocations)
 	next.Survival = cmp.Or(change.Survival, c.Survival)
 	for _, settings := range change.Settings {
-		next.Settings = settings
+		next.Settings = settings.clampDurations()
 	}
 	next.Members = merge(c.Members, change.Members, func(m *Member) uint64 { return m.ID })
 	next.Shards = merge(c.Shards, change.Shards, func(s *Shard) uint64 { return uint64(s.ID) })

@@ -15,11 +15,23 @@ type Settings struct {
 	RequestTimeout, QueueTimeout, RequestIDRetention time.Duration
 }
 
+// MaxSettingDuration is 100 years. A sum of two settings and a clock's reading then fits a time.Duration.
+const MaxSettingDuration = 100 * 365 * 24 * time.Hour
+
 // DefaultSettings are the settings of a new cluster.
 var DefaultSettings = Settings{
 	RequestTimeout:     10 * time.Minute,
 	QueueTimeout:       10 * time.Second,
 	RequestIDRetention: 24 * time.Hour,
+}
+
+// clampDurations limits each value to MaxSettingDuration.
+func (s Settings) clampDurations() Settings {
+	return Settings{
+		RequestTimeout:     min(s.RequestTimeout, MaxSettingDuration),
+		QueueTimeout:       min(s.QueueTimeout, MaxSettingDuration),
+		RequestIDRetention: min(s.RequestIDRetention, MaxSettingDuration),
+	}
 }
 
 // Code implements codec.Codable.
