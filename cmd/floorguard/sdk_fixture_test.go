@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -33,7 +34,14 @@ const repositoryRoot = "../.."
 type scriptedBackend struct {
 	mutex      sync.Mutex
 	executions map[string]int
-	released   chan struct{}
+	released   <-chan struct{}
+	release    context.CancelFunc
+}
+
+// holdRequests makes the later "hold" requests wait for the next call of release.
+func (b *scriptedBackend) holdRequests() {
+	ctx, cancel := context.WithCancel(context.Background())
+	b.released, b.release = ctx.Done(), cancel
 }
 
 func (b *scriptedBackend) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -87,8 +95,9 @@ func startSDKFixture(t *testing.T) *sdkFixture {
 	// With a hung learner, a refusal means a full queue, and does not depend on an answer within the learner's budget.
 	fixture := &sdkFixture{
 		startDev(t, t.TempDir(), "--workers", "1", "--service-time-ms", "10", "--learner-fault", "hang"),
-		&scriptedBackend{executions: map[string]int{}, released: make(chan struct{})},
+		&scriptedBackend{executions: map[string]int{}},
 	}
+	fixture.backend.holdRequests()
 	server := httptest.NewServer(fixture.backend)
 	t.Cleanup(server.Close)
 	startProcess(
@@ -185,12 +194,12 @@ func (f *sdkFixture) startControlServer(t *testing.T, target string) string {
 	mux.HandleFunc("/release", func(http.ResponseWriter, *http.Request) {
 		f.backend.mutex.Lock()
 		defer f.backend.mutex.Unlock()
-		close(f.backend.released)
+		f.backend.release()
 	})
 	mux.HandleFunc("/hold", func(http.ResponseWriter, *http.Request) {
 		f.backend.mutex.Lock()
 		defer f.backend.mutex.Unlock()
-		f.backend.released = make(chan struct{})
+		f.backend.holdRequests()
 	})
 	mux.HandleFunc("/executions/{user}", func(writer http.ResponseWriter, request *http.Request) {
 		f.backend.mutex.Lock()
@@ -199,6 +208,11 @@ func (f *sdkFixture) startControlServer(t *testing.T, target string) string {
 	})
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
+	t.Cleanup(func() { // A test that has failed must not keep the slot from the later ones.
+		f.backend.mutex.Lock()
+		defer f.backend.mutex.Unlock()
+		f.backend.release()
+	})
 	return server.URL
 }
 

@@ -310,9 +310,11 @@ func (p *pool) checkQueueRoom(now protocol.Time, job *Job) (hasRoom bool, shedFo
 	if job.isLong {
 		slotSeconds = max(job.expected, p.longSeconds)
 	}
+	// The means describe only jobs that have ended. While none ends, the running ones take at least that long.
+	wait := now.Sub(queue.jobs.getMin().Arrival)
+	slotSeconds = max(slotSeconds, min(wait, now.Sub(p.lastCompletion)).Seconds())
 	rate := float64(p.counts[rankBestEffort]) / slotSeconds
 	limit := max(rate*targetQueueSeconds*f.weight/p.backlogWeight, minQueueLength)
-	wait := now.Sub(queue.jobs.getMin().Arrival)
 	if p.isBelowFairShare(f) && !job.isLong {
 		limit = max(limit, minFairQueueLength)
 	}

@@ -435,3 +435,24 @@ func TestJobIsRejectedAsSlowAtMostOnce(t *testing.T) {
 	require.Same(t, job, next)
 	assert.False(t, placement.RejectEarly)
 }
+
+func TestBestEffortQueueShrinksWhileNoJobEnds(t *testing.T) {
+	const execution, arrivalInterval = 300 * time.Microsecond, 500 * time.Microsecond
+	s, now := newTestScheduler(1), testStart
+	for range 1000 {
+		job := newJob(bestEffortTenant, now)
+		require.NotZero(t, s.Submit(now, job).Placement.Worker)
+		now = now.Add(time.Millisecond)
+		s.Finish(now, job, &protocol.Outcome{Execution: execution, CompletionTokens: 16})
+		s.Tick(now)
+	}
+	stalledAt := now
+	for s.Submit(now, newJob(bestEffortTenant, now)).Admitted {
+		now = now.Add(arrivalInterval)
+	}
+	assert.Less(t, now.Sub(stalledAt).Seconds(), targetQueueSeconds, "time for which a stalled pool admitted jobs")
+	for range 100 {
+		now = now.Add(arrivalInterval)
+		require.False(t, s.Submit(now, newJob(bestEffortTenant, now)).Admitted)
+	}
+}
