@@ -47,7 +47,8 @@ func (g *Group) runWriter(ctx context.Context) {
 				break
 			}
 		}
-		if !g.retryDiskOperation(ctx, "append to log", appendBatches) {
+		if !g.retryDiskOperation(ctx, "append to log", appendBatches) ||
+			!g.retryDiskOperation(ctx, "write watermark", g.store.WriteWatermark) {
 			return
 		}
 		last = batches[len(batches)-1].State

@@ -64,9 +64,8 @@ type Store struct {
 	sealedMutex sync.Mutex // serializes changes of the sealed directory, and protects head
 	head        Checkpoint
 
-	watermarkMutex    sync.Mutex // protects watermarkSequence and its file
-	watermarkSequence uint64
-	watermarkInode    string
+	watermark      watermarkWriter
+	watermarkInode string
 }
 
 // generateRandomID returns a random number other than zero.
@@ -133,6 +132,9 @@ func Open(ctx context.Context, options Options) (*Store, Contents, error) {
 		return nil, Contents{}, err
 	}
 	contents, err := s.loadContents(ctx)
+	if err == nil {
+		err = s.UpdateWatermark(ctx)
+	}
 	if err != nil {
 		return nil, Contents{}, errors.Join(err, s.Close())
 	}
@@ -294,6 +296,9 @@ func (s *Store) Close() error {
 		if writer != nil {
 			err = errors.Join(err, writer.file.Close())
 		}
+	}
+	if s.watermark.file != nil {
+		err = errors.Join(err, s.watermark.file.Close())
 	}
 	return errors.Join(err, s.lock.Close())
 }

@@ -348,3 +348,13 @@ func TestOpenRefusesLockedDirectory(t *testing.T) {
 func openReader(fileSystem vfs.FS, paths []string) (*Reader, error) {
 	return mergeDirectories(fileSystem, paths, rejectGaps)
 }
+
+func BenchmarkWriteWatermark(b *testing.B) {
+	options := Options{Directory: b.TempDir(), Group: 1, Member: 1, WatermarkFile: filepath.Join(b.TempDir(), "watermark")}
+	store, _, err := Open(b.Context(), options)
+	require.NoError(b, err)
+	for b.Loop() {
+		require.NoError(b, store.WriteWatermark())
+	}
+	require.NoError(b, store.Close())
+}

@@ -6,10 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/floorguard/floorguard/internal/base/atomicfile"
 )
 
 // watermark is a file outside the replication directory, and so outlasts a rollback of it.
@@ -17,6 +16,16 @@ type watermark struct {
 	ReplicaID uint64
 	Sequence  string // of fixed width, so that an update overwrites the file without resizing it
 	Inode     string // of the file's directory
+}
+
+// watermarkWriter keeps the watermark open, so that a write to it costs one system call.
+type watermarkWriter struct {
+	updateMutex    sync.Mutex // serializes UpdateWatermark, and protects syncedSequence
+	syncedSequence uint64
+	// A change of the fields below needs both mutexes. Writes to file need mutex, which is never held during a sync.
+	mutex     sync.Mutex
+	file      vfs.File // nil without Options.WatermarkFile
+	syncError error    // of the last UpdateWatermark
 }
 
 // watermarkEvidence is what the watermark shows of the replication directory. Without a watermark it is zero.
@@ -67,31 +76,71 @@ func (s *Store) removeUnusableWatermark(evidence watermarkEvidence) error {
 	return s.getWatermarkDirectory().removeFile(filepath.Base(s.options.WatermarkFile))
 }
 
-// UpdateWatermark records the sequence of the last durable batch in Options.WatermarkFile.
-func (s *Store) UpdateWatermark(ctx context.Context) error {
-	s.watermarkMutex.Lock()
-	defer s.watermarkMutex.Unlock()
-	sequence := s.sequence.Load()
-	if s.options.WatermarkFile == "" || sequence == s.watermarkSequence {
-		return nil
+// WriteWatermark records the sequence of the last durable batch in Options.WatermarkFile, for UpdateWatermark to sync.
+// No batch may be acknowledged before it succeeds, which it does not while UpdateWatermark fails.
+func (s *Store) WriteWatermark() error {
+	s.watermark.mutex.Lock()
+	defer s.watermark.mutex.Unlock()
+	if s.watermark.file == nil || s.watermark.syncError != nil {
+		return s.watermark.syncError
 	}
+	return s.writeWatermarkLocked(s.watermark.file)
+}
+
+func (s *Store) writeWatermarkLocked(file vfs.File) error {
 	var buffer bytes.Buffer
-	mark := watermark{ReplicaID: s.identity.ReplicaID, Sequence: fmt.Sprintf("%016x", sequence), Inode: s.watermarkInode}
+	sequence := fmt.Sprintf("%016x", s.sequence.Load())
+	mark := watermark{ReplicaID: s.identity.ReplicaID, Sequence: sequence, Inode: s.watermarkInode}
 	if err := encodeFile(&buffer, magicWatermark, mark, nil); err != nil {
 		return err
 	}
+	_, err := file.WriteAt(buffer.Bytes(), 0)
+	return err
+}
+
+// UpdateWatermark durably records the sequence of the last durable batch in Options.WatermarkFile.
+func (s *Store) UpdateWatermark(ctx context.Context) error {
+	w := &s.watermark
+	w.updateMutex.Lock()
+	defer w.updateMutex.Unlock()
+	sequence := s.sequence.Load()
+	if s.options.WatermarkFile == "" || w.file != nil && w.syncError == nil && sequence == w.syncedSequence {
+		return nil
+	}
+	if err := s.faults.injectFault(ctx); err != nil {
+		return err
+	}
+	err := s.syncWatermark()
+	if err != nil {
+		err = fmt.Errorf("write the watermark (--watermark-dir): %w", err)
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.syncedSequence, w.syncError = sequence, err
+	return err
+}
+
+// syncWatermark opens the file by its path each time, because an operator may have deleted it.
+func (s *Store) syncWatermark() error {
+	outside := s.getWatermarkDirectory()
+	if err := outside.createDirectory("."); err != nil {
+		return err
+	}
+	_, statError := s.fileSystem.Stat(s.options.WatermarkFile)
 	file, err := s.fileSystem.OpenReadWrite(s.options.WatermarkFile, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(s.writeDurably(ctx, file, buffer.Bytes(), 0), file.Close()); err != nil {
-		return err
+	w := &s.watermark
+	w.mutex.Lock()
+	previous := w.file
+	w.file, err = file, s.writeWatermarkLocked(file)
+	w.mutex.Unlock()
+	if previous != nil {
+		err = errors.Join(err, previous.Close())
 	}
-	if s.watermarkSequence == 0 {
-		if err := atomicfile.SyncDirectory(s.fileSystem, filepath.Dir(s.options.WatermarkFile)); err != nil {
-			return err
-		}
+	if err = errors.Join(err, file.SyncData()); err == nil && (previous == nil || statError != nil || w.syncError != nil) {
+		err = outside.syncDirectory(".")
 	}
-	s.watermarkSequence = sequence
-	return nil
+	return err
 }
