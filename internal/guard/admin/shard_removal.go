@@ -59,7 +59,7 @@ func (c *Client) RemoveShard(ctx context.Context, id int, report func(string)) (
 		if err != nil {
 			return nil, fmt.Errorf("shard-%d is removed, but %w", id, err)
 		} else if step == nil {
-			return listIdleGuards(status), nil
+			return listIdleGuards(status), c.promoteReplicas(ctx, status)
 		}
 		if err := c.replaceReplica(ctx, step); err != nil {
 			return nil, fmt.Errorf("shard-%d is removed, but the move of its records from %s failed: %w", id, step.from, err)
@@ -152,6 +152,8 @@ type replicaStep struct {
 	group, from string
 	// voters must vote before from leaves. They include the replacement, whose addition may have been interrupted.
 	voters []string
+	// hostCount includes from and the replacement.
+	hostCount int
 }
 
 func (c *Client) replaceReplica(ctx context.Context, step *replicaStep) error {
@@ -160,8 +162,23 @@ func (c *Client) replaceReplica(ctx context.Context, step *replicaStep) error {
 			return err
 		}
 	}
-	// The shard keeps at least as many voters as a serving one has.
-	return c.RemoveMember(ctx, step.from, []string{step.group}, true)
+	// With an even count of hosts, the shard's leader refuses the removal if one of them does not vote.
+	return c.RemoveMember(ctx, step.from, []string{step.group}, step.hostCount%2 == 1)
+}
+
+// promoteReplicas completes the addition of each replica of a removed shard that is live, but may not vote.
+func (c *Client) promoteReplicas(ctx context.Context, status *Status) error {
+	for _, shard := range status.Shards {
+		for _, replica := range shard.Replicas {
+			if shard.Removed && replica.State == string(replication.StateRecovering) {
+				member := Member{Name: replica.Name, Groups: []string{formatShardName(shard.ID)}}
+				if _, err := c.AddMember(ctx, member); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
 }
 
 // planReplicaStep returns nil once each replica of every removed shard is on a guard that hosts a serving shard.
@@ -187,10 +204,13 @@ func planReplicaStep(status *Status) (*replicaStep, error) {
 			continue
 		}
 		from := hosts[index]
-		step := &replicaStep{group: formatShardName(shard.ID), from: from.Name}
+		step := &replicaStep{group: formatShardName(shard.ID), from: from.Name, hostCount: len(hosts)}
 		for _, host := range hosts {
 			if isLive[host.Name] {
 				step.voters = append(step.voters, host.Name)
+			} else if isServing[host.Name] {
+				return nil, fmt.Errorf("%s, which takes the records of %s, is down or recovering: start or replace it, "+
+					"and repeat the command", host.Name, step.group)
 			}
 		}
 		if len(hosts) > voterCount {
@@ -202,6 +222,7 @@ func planReplicaStep(status *Status) (*replicaStep, error) {
 		if len(candidates) == 0 {
 			return nil, fmt.Errorf("no live guard of a serving shard can take the records of %s from %s", step.group, from.Name)
 		}
+		step.hostCount++
 		step.voters = append(step.voters, chooseReplacement(candidates, slices.Delete(hosts, index, index+1)).Name)
 		return step, nil
 	}

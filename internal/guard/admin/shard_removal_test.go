@@ -27,6 +27,24 @@ func TestEvacuationSpreadsTenantsAndRefusesFloorsThatDoNotFit(t *testing.T) {
 	require.ErrorContains(t, err, "from 0 to 3")
 }
 
+func TestRecordsStayWhileAGuardThatTakesThemIsDown(t *testing.T) {
+	status := &Status{Shards: []ShardStatus{{ID: 0, Removed: true}, {ID: 1}}}
+	for index := range 6 {
+		name, shard := fmt.Sprint("guard-", index), &status.Shards[index/3]
+		status.Members = append(status.Members, Member{Name: name, Groups: []string{formatShardName(shard.ID)}})
+		shard.Replicas = append(shard.Replicas, ReplicaStatus{Name: name, State: "voter"})
+	}
+	status.Members[3].Groups = append(status.Members[3].Groups, "shard-0") // Its addition was interrupted.
+	status.Shards[1].Replicas[0].State = "down"
+	_, err := planReplicaStep(status)
+	require.ErrorContains(t, err, "guard-3, which takes the records of shard-0, is down")
+
+	status.Shards[1].Replicas[0].State = "voter"
+	step, err := planReplicaStep(status)
+	require.NoError(t, err)
+	assert.Equal(t, []string{"guard-3"}, step.voters)
+}
+
 // Each step is planned twice, as after an interruption between its addition and its removal.
 func TestRecordsMoveToLiveServingGuardsInEveryZone(t *testing.T) {
 	status := &Status{Shards: []ShardStatus{{ID: 0, Removed: true}, {ID: 1}, {ID: 2}}}
