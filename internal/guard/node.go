@@ -20,6 +20,7 @@ import (
 	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/net/transport"
+	"github.com/floorguard/floorguard/internal/storage/audit"
 	"github.com/floorguard/floorguard/internal/storage/replication"
 	"github.com/floorguard/floorguard/internal/storage/wal"
 )
@@ -264,6 +265,8 @@ func (n *Node) openGroup(number uint32, machine replication.StateMachine, into *
 	config.ListRecordedVoters = func() ([]protocol.MemberID, bool) { return n.listRecordedVoters(number) }
 	if number != protocol.ControlGroup {
 		config.ListHosts = config.ListRecordedVoters
+		config.PrunedFiles = audit.PrunedFiles(config.Directory)
+		config.PeersServePrunedFiles = func() bool { return n.GetCatalog().ClusterVersion >= 1 }
 	}
 	config.Tuning = routing.GetTuning(number, n.config.SegmentBytes)
 	config.SnapshotBytes = 2 * n.config.SegmentBytes

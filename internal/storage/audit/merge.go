@@ -50,7 +50,7 @@ type scan struct {
 	// lastOutcomeTime is the time of the latest outcome that visitWindows has visited.
 	lastOutcomeTime protocol.Time
 	// prunedRollups replace the pruned entries of shards.
-	prunedRollups map[protocol.ShardID]*rollup
+	prunedRollups map[protocol.ShardID]prunedRollup
 	// hasAllAdmissions is set if the segments of the scan have the admission of each selected ticket.
 	hasAllAdmissions bool
 	// isSerial limits sumRollups to about one core.
@@ -62,7 +62,7 @@ type scan struct {
 // newScan prepares a scan of the shards that query selects. It fails if entries up
 // to lookback before the query's range were pruned.
 func (l *Log) newScan(ctx context.Context, query Query, lookback protocol.Time) (s *scan, err error) {
-	s = &scan{log: l, end: maxTime, prunedRollups: map[protocol.ShardID]*rollup{}}
+	s = &scan{log: l, end: maxTime, prunedRollups: map[protocol.ShardID]prunedRollup{}}
 	if s.filter, err = l.resolveQuery(query); err != nil {
 		return nil, err
 	}

@@ -1,8 +1,11 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
+	"log/slog"
 	"maps"
 	"os"
 	"path/filepath"
@@ -35,7 +38,7 @@ func (d Directories) ReadPrunedTickets(_ context.Context, group uint32) PrunedTi
 	return tickets
 }
 
-// pruneShard is wal.Prune, followed by an update of the shard's PrunedTickets and rollup from the archive.
+// pruneShard is wal.Prune, with an update of the shard's PrunedFiles from the archive.
 func pruneShard(
 	ctx context.Context,
 	dataDirectory, archiveDirectory string,
@@ -44,31 +47,45 @@ func pruneShard(
 ) (int, error) {
 	name := protocol.GetGroupName(group)
 	path, archivePath := filepath.Join(dataDirectory, name), filepath.Join(archiveDirectory, name)
+	contracts := NewTimelineCache(archiveDirectory, dataDirectory)
+	openArchive := func() (*summaryFiles, error) {
+		reader, err := wal.OpenReaderAfterGaps(archivePath)
+		if err != nil {
+			return nil, err
+		}
+		files := newSummaryFiles(reader, archivePath)
+		files.contracts = contracts
+		return files, nil
+	}
 	before, beforeError := wal.OpenReaderWithLostGaps(path)
-	removedCount, err := wal.Prune(ctx, path, archivePath)
-	if err != nil {
-		return removedCount, err
+	// The rollup comes first, so that an interruption or a concurrent backup never finds the segments gone without it.
+	// On a full disk it must follow them. replacePrunedSummaries repeats it, and reports any error.
+	if archive, err := openArchive(); err == nil && beforeError == nil {
+		lastIndex := min(archive.getLastIndex(), newSummaryFiles(before, path).getLastIndex())
+		_ = savePrefixRollup(ctx, path, archive, lastIndex)
 	}
+	removedCount, pruneError := wal.Prune(ctx, path, archivePath)
 	after, afterError := wal.OpenReaderWithLostGaps(path)
-	archive, archiveError := wal.OpenReaderAfterGaps(archivePath)
-	// wal.Prune accepts a log with a gap that is under repair, which a reader refuses. The file then stays as it is.
+	archive, archiveError := openArchive()
+	// wal.Prune accepts a log with a gap that is under repair, which a reader refuses. The next prune updates the files.
 	if beforeError != nil || afterError != nil || archiveError != nil {
-		return removedCount, nil
+		return removedCount, pruneError
 	}
+	var err error
 	if before.Start.Index < after.Start.Index {
-		segments := convertSegments(archive.Segments)
+		segments := archive.listSegments()
 		segments = segments[findSegment(segments, before.Start.Index+1):findSegment(segments, after.Start.Index+1)]
 		tickets := Directories{dataDirectory}.ReadPrunedTickets(ctx, group)
 		if err = tickets.applySegments(ctx, group, segments); err == nil {
 			err = writeFile(filepath.Join(path, prunedTicketsName), after.Start.Index, tickets)
 		}
 	}
-	if err == nil { // A replica that has joined or was restored after a prune gets its rollup too.
-		archived := newSummaryFiles(archive, archivePath)
-		archived.contracts = NewTimelineCache(archiveDirectory, dataDirectory)
-		err = savePrunedRollup(ctx, path, before, after, archived)
+	rollupError := replacePrunedSummaries(ctx, path, after, archive)
+	if errors.Is(rollupError, errNoPrefixRollup) { // No repetition can change that.
+		slog.Warn("reading the pruned periods needs --archive", "group", name, "error", rollupError)
+		rollupError = nil
 	}
-	return removedCount, err
+	return removedCount, cmp.Or(pruneError, err, rollupError)
 }
 
 func (p PrunedTickets) applySegments(ctx context.Context, group uint32, segments []Segment) error {
@@ -104,9 +121,10 @@ func (p PrunedTickets) applySegments(ctx context.Context, group uint32, segments
 // readPrunedFile reports whether it has decoded the value of writePrunedFile into target.
 func readPrunedFile(path string, target any) bool {
 	data, err := os.ReadFile(path)
-	if err != nil {
-		return false
-	}
+	return err == nil && decodePrunedFile(data, target)
+}
+
+func decodePrunedFile(data []byte, target any) bool {
 	content, err := DecodeEntryRange(data)
 	return err == nil && len(content.Entries) == 1 && json.Unmarshal(content.Entries[0].Data, target) == nil
 }

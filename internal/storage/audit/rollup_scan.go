@@ -116,18 +116,37 @@ func readParts(
 	}
 }
 
+// prunedRollup is a prefix rollup that replaces the entries up to lastIndex.
+type prunedRollup struct {
+	*rollup
+	lastIndex uint64
+}
+
 // selectPrunedRollup reports whether the rollup of the pruned entries of shard can replace them.
 func (s *scan) selectPrunedRollup(ctx context.Context, shard protocol.ShardID) bool {
 	if !s.log.usesRollups {
 		return false
 	}
-	first := s.log.shards[shard][0]
-	pruned := readRollup(ctx, first, 1, first.FirstIndex-1, &s.filter)
-	if pruned == nil || !s.canUseRollup(pruned) {
-		return false
+	segments := s.log.shards[shard]
+	prunedIndex := segments[0].FirstIndex - 1
+	// With an archive beside a cluster, only the source of the last segment is a replica.
+	for _, source := range []Summaries{segments[0].Summaries, segments[len(segments)-1].Summaries} {
+		if source == nil {
+			continue
+		}
+		data := source.ReadRollup(ctx, 1, prunedIndex)
+		content, _ := DecodeEntryRange(data) // decodeRollup checks it.
+		next := findSegmentOf(segments, content.LastIndex+1)
+		if next != nil && next.FirstIndex != content.LastIndex+1 ||
+			next == nil && content.LastIndex != segments[len(segments)-1].LastIndex {
+			continue
+		}
+		if pruned := decodeRollup(data, 1, content.LastIndex, &s.filter); pruned != nil && s.canUseRollup(pruned) {
+			s.prunedRollups[shard] = prunedRollup{pruned, content.LastIndex}
+			return true
+		}
 	}
-	s.prunedRollups[shard] = pruned
-	return true
+	return false
 }
 
 // sumRollups returns the bills of the selected tickets and credits, and the count of those tickets that are open.
@@ -152,8 +171,9 @@ func (s *scan) sumRollups(ctx context.Context, byKey bool) (sums bills, openCoun
 // sumShard returns the selected part of the rollups of shard, and raises lastOutcomeTime.
 func (s *scan) sumShard(ctx context.Context, shard protocol.ShardID) (*rollup, error) {
 	segments, total := s.log.shards[shard], newRollup(&s.filter)
-	if pruned := s.prunedRollups[shard]; pruned != nil {
-		total.appendRollup(pruned, &s.filter)
+	if pruned, isSelected := s.prunedRollups[shard]; isSelected {
+		total.appendRollup(pruned.rollup, &s.filter)
+		segments = segments[findSegment(segments, pruned.lastIndex+1):]
 	}
 	first, err := seekTime(ctx, segments, s.start)
 	if err != nil {

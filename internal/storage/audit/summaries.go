@@ -17,10 +17,11 @@ import (
 )
 
 // Summaries are the rollups and request filters of a shard's sealed segments, or the digests of the control group's.
-// They are derived data: a reader decodes the segments instead if one is missing or damaged.
+// A reader decodes the segments instead if one is missing or damaged, unless they are pruned.
 // Methods are safe for concurrent use.
 type Summaries interface {
 	// ReadRollup returns the encoded rollup of a segment, a block or the pruned entries; or nil.
+	// That of the pruned entries may end after lastIndex.
 	ReadRollup(ctx context.Context, firstIndex, lastIndex uint64) []byte
 	// MayContain returns false only if the request filter of that segment has none of hashes.
 	MayContain(ctx context.Context, firstIndex, lastIndex uint64, hashes []uint64) bool
@@ -60,6 +61,14 @@ func (f *summaryFiles) listSegments() []Segment {
 	return segments
 }
 
+// getLastIndex returns the end of the sealed entries.
+func (f *summaryFiles) getLastIndex() uint64 {
+	if len(f.sealed) == 0 {
+		return f.start.Index
+	}
+	return f.sealed[len(f.sealed)-1].LastIndex
+}
+
 // findSegment returns the sealed segment that ends at lastIndex, or nil.
 func (f *summaryFiles) findSegment(lastIndex uint64) *wal.Segment {
 	position, found := slices.BinarySearchFunc(f.sealed, lastIndex, func(segment wal.Segment, index uint64) int {
@@ -85,6 +94,17 @@ func (f *summaryFiles) formatName(firstIndex, lastIndex uint64, suffix string) s
 
 // ReadRollup implements Summaries.
 func (f *summaryFiles) ReadRollup(ctx context.Context, firstIndex, lastIndex uint64) []byte {
+	if firstIndex == 1 && lastIndex <= f.start.Index {
+		data, _ := f.readPrunedRollup()
+		return data
+	} else if data := f.readStoredRollup(firstIndex, lastIndex); data != nil {
+		return data
+	}
+	return f.buildOnRead(ctx, firstIndex, lastIndex)
+}
+
+// readStoredRollup returns an intact file of this history, or nil.
+func (f *summaryFiles) readStoredRollup(firstIndex, lastIndex uint64) []byte {
 	name := f.formatName(firstIndex, lastIndex, rollupSuffix)
 	for _, path := range f.paths {
 		if data, err := os.ReadFile(filepath.Join(path, name)); err == nil {
@@ -93,7 +113,7 @@ func (f *summaryFiles) ReadRollup(ctx context.Context, firstIndex, lastIndex uin
 			}
 		}
 	}
-	return f.buildOnRead(ctx, firstIndex, lastIndex)
+	return nil
 }
 
 // MayContain implements Summaries.
@@ -271,45 +291,6 @@ func (c *TimelineCache) BuildSummaries(ctx context.Context, group uint32, runSte
 	files := newSummaryFiles(reader, path)
 	files.contracts = c
 	return files.buildMissing(ctx, runStep)
-}
-
-// savePrunedRollup replaces the summaries of the entries that a replica at path has pruned with one rollup of all
-// of them. It saves none if neither the previous one nor archive reaches back to index 1.
-func savePrunedRollup(ctx context.Context, path string, before, after *wal.Reader, archive *summaryFiles) error {
-	files := newSummaryFiles(after, path)
-	names, err := files.listNames()
-	if err != nil {
-		return err
-	}
-	firstIndex := before.Start.Index + 1
-	selected := selectAll(archive.contracts.getTimeline(ctx, maxTime))
-	total := newRollup(selected)
-	data := newSummaryFiles(before, path).ReadRollup(ctx, 1, firstIndex-1)
-	if previous := decodeRollup(data, 1, firstIndex-1, selected); previous != nil {
-		total.appendRollup(previous, selected)
-	} else {
-		firstIndex = 1
-	}
-	name, segments := files.formatName(1, after.Start.Index, rollupSuffix), archive.listSegments()
-	segments = segments[findSegment(segments, firstIndex):findSegment(segments, after.Start.Index+1)]
-	if len(segments) > 0 && segments[0].FirstIndex == firstIndex &&
-		archive.formatName(1, after.Start.Index, rollupSuffix) == name {
-		if err := appendSegments(ctx, total, files.group, segments); err != nil {
-			return err
-		}
-		if err := files.writeFile(name, total.encode(1, after.Start.Index)); err != nil && !wal.IsDiskFull(err) {
-			return err
-		}
-	}
-	for obsolete := range names {
-		first, _, err := parseSummaryName(obsolete)
-		if err == nil && first <= after.Start.Index && obsolete != name {
-			if err := os.Remove(filepath.Join(path, obsolete)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-				return err
-			}
-		}
-	}
-	return nil
 }
 
 // compactionInterval is the count of segments after which verify compacts a long range, whose states are many.

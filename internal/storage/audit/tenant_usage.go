@@ -66,7 +66,7 @@ func SumShardUsage(
 	s := &scan{
 		log: log, filter: filter{from: selected.From, to: selected.To, tenant: selected.Tenant},
 		start: selected.From - decisionLead, shards: []protocol.ShardID{shard},
-		prunedRollups: map[protocol.ShardID]*rollup{}, isSerial: true,
+		prunedRollups: map[protocol.ShardID]prunedRollup{}, isSerial: true,
 	}
 	if segments[0].FirstIndex > 1 {
 		first, err := readStartTime(ctx, segments)

@@ -84,6 +84,9 @@ type Config struct {
 	ListRecordedVoters func() (ids []MemberID, isKnown bool)
 	// ListHosts is core.Config.ListHosts. Optional.
 	ListHosts func() (ids []MemberID, isKnown bool)
+	// PrunedFiles is optional. With it, PeersServePrunedFiles must report whether the cluster version is at least 1.
+	PrunedFiles           PrunedFiles
+	PeersServePrunedFiles func() bool
 	// WatermarkFile is a path outside Directory that reveals a rollback of Directory. Optional.
 	WatermarkFile string
 	// Restored declares that Directory may be an old copy.

@@ -41,6 +41,7 @@ func (g *Group) runRepair() {
 		interval := gapCheckInterval
 		if err := g.fillGaps(); err == nil {
 			retryInterval = minRepairRetryInterval
+			g.repairPrunedFiles()
 		} else if errors.Is(err, errSnapshotPending) {
 			interval = pollInterval
 		} else if errors.Is(err, errElectionPending) {
@@ -104,7 +105,7 @@ func (g *Group) fillGaps() error {
 	}
 	var pruned wal.Checkpoint
 	var fetchErrors error
-	var failedSources []MemberID
+	var failedSources, prunedSources []MemberID
 	requested := gaps
 	sources, isCurrent := g.listHistorySources()
 	if len(sources) == 0 && !isCurrent {
@@ -116,6 +117,9 @@ func (g *Group) fillGaps() error {
 			if err != nil {
 				fetchErrors, failedSources = errors.Join(fetchErrors, err), append(failedSources, source)
 			}
+			if checkpoint.Index > 0 && !slices.Contains(prunedSources, source) {
+				prunedSources = append(prunedSources, source)
+			}
 			if checkpoint.Index > pruned.Index {
 				pruned = checkpoint
 			}
@@ -125,7 +129,11 @@ func (g *Group) fillGaps() error {
 		}
 	}
 	if pruned.Index >= gaps[0].FirstIndex {
-		// A peer prunes only what it has verified in an archive, so that range is not lost.
+		// A peer prunes only what it has verified in an archive, so that range is not lost. Its files come first: this
+		// replica can replace that peer once it has no gap.
+		if err := g.fetchPrunedFiles(prunedSources, 0); err != nil {
+			return err
+		}
 		if err := g.store.AdoptPruned(g.ctx, pruned); err != nil {
 			return err
 		}
@@ -190,14 +198,8 @@ func (g *Group) sendSegments(s stream, gap wal.Gap) error {
 
 // exportSegments sends one section for each stored segment of gap, including those sealed meanwhile.
 func (g *Group) exportSegments(s stream, gap wal.Gap) error {
-	sendSection := func(data []byte) error {
-		return s.writeSection(func(writer io.Writer) error {
-			_, err := writer.Write(data)
-			return err
-		})
-	}
 	for {
-		nextIndex, err := g.store.ExportSegments(gap, sendSection)
+		nextIndex, err := g.store.ExportSegments(gap, s.writeFile)
 		if errors.Is(err, wal.ErrCorrupt) {
 			g.repairs.push(struct{}{})
 		}

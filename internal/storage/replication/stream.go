@@ -30,6 +30,8 @@ type streamKind uint8
 const (
 	streamTransfer streamKind = 1 // the opener is a leader that catches up a follower
 	streamHistory  streamKind = 2 // the opener reads sealed segments, then the pruned checkpoint
+	// streamPrunedFiles exists from cluster version 1. The opener reads the PrunedFiles for LastIndex.
+	streamPrunedFiles streamKind = 3
 )
 
 // streamRequest starts a stream, in the fixed-size encoding of encoding/binary.
@@ -133,6 +135,14 @@ func (s stream) writeSection(write func(io.Writer) error) error {
 	return errors.Join(buffered.Flush(), chunked.Close(), s.Flush())
 }
 
+// writeFile sends data as one section.
+func (s stream) writeFile(data []byte) error {
+	return s.writeSection(func(writer io.Writer) error {
+		_, err := writer.Write(data)
+		return err
+	})
+}
+
 func (s stream) readSection(read func(io.Reader) error) error {
 	chunked := httputil.NewChunkedReader(s.Reader)
 	if err := read(chunked); err != nil {
@@ -160,6 +170,8 @@ func (g *Group) ServeStream(from MemberID, conn net.Conn) {
 			return g.receiveTransfer(conn, s, from, request.Term)
 		case request.Version == streamVersion && request.Kind == streamHistory:
 			return g.sendHistory(s, request)
+		case request.Version == streamVersion && request.Kind == streamPrunedFiles:
+			return g.sendPrunedFiles(s, request.LastIndex)
 		default:
 			return fmt.Errorf("unsupported stream of version %d and kind %d", request.Version, request.Kind)
 		}

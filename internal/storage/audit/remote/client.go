@@ -297,7 +297,7 @@ func (s *Source) listSegmentsOnce(ctx context.Context, group uint32) ([]audit.Se
 	segments := make([]audit.Segment, len(best))
 	for position, bounds := range best {
 		segments[position] = audit.Segment{FirstIndex: bounds.First, LastIndex: bounds.Last,
-			Summaries: clusterSummaries{s, replicas, group},
+			Summaries: clusterSummaries{s, replicas, group, best[0].First - 1},
 			Read:      func(ctx context.Context) ([]wal.Entry, error) { return s.readEntries(ctx, replicas, group, bounds, "") },
 			ReadFirst: func(ctx context.Context) ([]wal.Entry, error) {
 				return s.readEntries(ctx, replicas, group, bounds, "&head=1")

@@ -118,13 +118,14 @@ type clusterSummaries struct {
 	source   *Source
 	replicas *replicaList
 	group    uint32
+	// prunedIndex precedes the first listed segment.
+	prunedIndex uint64
 }
 
-// getBody returns the preferred replica's response, or nil. The caller then reads the entries, from any replica.
-func (c clusterSummaries) getBody(ctx context.Context, resource string) []byte {
+// getBody returns the response of the replica at url, or nil.
+func (c clusterSummaries) getBody(ctx context.Context, url, resource string) []byte {
 	readContext, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	url := c.replicas.getURLs()[0]
 	body, err := c.source.get(readContext, url, c.group, resource)
 	if err != nil && ctx.Err() == nil && !errors.Is(err, errPermanent) {
 		c.replicas.moveToEnd(url)
@@ -132,9 +133,16 @@ func (c clusterSummaries) getBody(ctx context.Context, resource string) []byte {
 	return body
 }
 
-// ReadRollup implements audit.Summaries.
+// ReadRollup implements audit.Summaries. The entries can replace any rollup but that of the pruned ones, so only for
+// that it asks more than the preferred replica.
 func (c clusterSummaries) ReadRollup(ctx context.Context, firstIndex, lastIndex uint64) []byte {
-	return c.getBody(ctx, fmt.Sprintf("rollup?first=%d&last=%d", firstIndex, lastIndex))
+	for _, url := range c.replicas.getURLs() {
+		body := c.getBody(ctx, url, fmt.Sprintf("rollup?first=%d&last=%d", firstIndex, lastIndex))
+		if len(body) > 0 || lastIndex > c.prunedIndex {
+			return body
+		}
+	}
+	return nil
 }
 
 // MayContain implements audit.Summaries.
@@ -144,5 +152,5 @@ func (c clusterSummaries) MayContain(ctx context.Context, firstIndex, lastIndex 
 		texts[index] = strconv.FormatUint(hash, 10)
 	}
 	resource := fmt.Sprintf("may-contain?first=%d&last=%d&hashes=%s", firstIndex, lastIndex, strings.Join(texts, ","))
-	return string(c.getBody(ctx, resource)) != "false"
+	return string(c.getBody(ctx, c.replicas.getURLs()[0], resource)) != "false"
 }
