@@ -1,4 +1,4 @@
-// Package upgrade tests a rolling upgrade from this release to a test build of the next, on real processes.
+// Package upgrade tests a rolling upgrade from the previous release to this one, and on to a test build of the next, on real processes.
 package upgrade
 
 import (
@@ -42,17 +42,21 @@ type cluster struct {
 	*devcluster.Cluster
 	admin *admin.Client
 	link  string
-	load  *load // nil without one
+	// newest is the later of the two releases. It runs bench, which must read both formats.
+	newest string
+	load   *load // nil without one
 }
 
-func startCluster(t *testing.T, executable string) *cluster {
-	c := &cluster{T: t, link: filepath.Join(t.TempDir(), "floorguard")}
+func startCluster(t *testing.T, executable, newest string) *cluster {
+	c := &cluster{T: t, newest: newest, link: filepath.Join(t.TempDir(), "floorguard")}
 	c.selectRelease(executable)
 	tenantsFile := filepath.Join(t.TempDir(), "tenants.yaml")
 	require.NoError(t, os.WriteFile(tenantsFile, []byte("tenants: [{name: idle}]"), 0o600))
+	directory := t.TempDir()
+	createCluster(t, executable, directory, tenantsFile)
 	var err error
 	c.Cluster, err = devcluster.Start(t.Context(), devcluster.Options{
-		Directory: t.TempDir(), Executable: c.link, TenantsFile: tenantsFile, ExecutionLogs: true,
+		Directory: directory, Executable: c.link, TenantsFile: tenantsFile, ExecutionLogs: true,
 		Shards: 2, Gateways: 2, Workers: 2, Slots: 16, CapacityRPS: 200, ServiceTimeMS: 20,
 		ExtraArguments: map[string][]string{
 			// Each release thus reads the other's snapshots, sealed segments and request ID archives.
@@ -67,6 +71,23 @@ func startCluster(t *testing.T, executable string) *cluster {
 	require.NoError(t, err)
 	t.Cleanup(c.admin.Close)
 	return c
+}
+
+// createCluster lets executable bootstrap the guards, which start at its newest cluster version.
+func createCluster(t *testing.T, executable, directory, tenantsFile string) {
+	command := exec.CommandContext(t.Context(), executable, "dev", "--dir", directory, "--tenants", tenantsFile,
+		"--shards", "2", "--gateways", "2", "--workers", "2", "--slots", "16", "--capacity-rps", "200",
+		"--service-time-ms", "20")
+	command.Stderr = t.Output()
+	output, err := command.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	for lines := bufio.NewScanner(output); lines.Scan(); {
+		if strings.Contains(lines.Text(), "Press Ctrl-C") {
+			require.NoError(t, command.Process.Signal(os.Interrupt))
+		}
+	}
+	require.NoError(t, command.Wait())
 }
 
 // selectRelease makes executable that of each later start.
@@ -149,7 +170,7 @@ func (c *cluster) ensureLoad() {
 		c.assertPromisesHeld()
 	}
 	l := &load{exited: make(chan struct{})}
-	l.command = exec.CommandContext(c.Context(), c.link, "bench", "--json", "--cluster", c.GetFilePath(),
+	l.command = exec.CommandContext(c.Context(), c.newest, "bench", "--json", "--cluster", c.GetFilePath(),
 		"--scenario", filepath.Join("testdata", "load.yaml"), "--output", filepath.Join(c.TempDir(), "run"))
 	l.command.Stdout = &l.report
 	progress, err := l.command.StderrPipe()

@@ -16,17 +16,24 @@ import (
 	"github.com/floorguard/floorguard/internal/testing/testenv"
 )
 
-const (
-	currentVersion = int(codec.NewestClusterVersion)
-	nextVersion    = currentVersion + 1
-)
-
 func TestRollForwardBackAndForwardThenFinalize(t *testing.T) {
 	current, err := os.Executable()
 	require.NoError(t, err)
 	testenv.RequireProgram(t, "haproxy")
-	next := buildNextRelease(t)
-	c := startCluster(t, current)
+	checkRollingUpgrade(t, current, buildNextRelease(t), int(codec.NewestClusterVersion), true)
+}
+
+func TestPreviousReleaseRollsToThisOneAndBack(t *testing.T) {
+	current, err := os.Executable()
+	require.NoError(t, err)
+	testenv.RequireProgram(t, "haproxy")
+	checkRollingUpgrade(t, buildPreviousRelease(t), current, previousVersion, false)
+}
+
+// checkRollingUpgrade rolls a cluster under load from current, of currentVersion, to next, back and forward, and
+// finalizes. A next from buildNextRelease logs its first use of its formats.
+func checkRollingUpgrade(t *testing.T, current, next string, currentVersion int, isTestBuild bool) {
+	c, nextVersion := startCluster(t, current, next), currentVersion+1
 	assertOutput := func(expected string, isSuccess bool, arguments ...string) {
 		t.Helper()
 		output, err := c.runCommand(current, arguments...)
@@ -57,35 +64,39 @@ func TestRollForwardBackAndForwardThenFinalize(t *testing.T) {
 	require.Empty(t, c.listNodesThatLogged("next version"))
 	c.ensureLoad()
 	assertOutput(fmt.Sprint("The cluster version is ", nextVersion), true, "upgrade", "finalize")
-	require.EventuallyWithT(t, func(collect *assert.CollectT) {
-		assert.Len(collect, c.listNodesThatLogged(nextFrameMessage), 7, "all guards, gateways and workers")
-		assert.NotEmpty(collect, c.listNodesThatLogged(nextEntryMessage))
-	}, waitTimeout, pollInterval)
+	if isTestBuild {
+		require.EventuallyWithT(t, func(collect *assert.CollectT) {
+			assert.Len(collect, c.listNodesThatLogged(nextFrameMessage), 7, "all guards, gateways and workers")
+			assert.NotEmpty(collect, c.listNodesThatLogged(nextEntryMessage))
+		}, waitTimeout, pollInterval)
+	}
 	c.startNode(c.waitUntilHealthy().Control.Leader) // It is killed, and replays entries of both versions.
 	c.rollNodes(pki.RoleGateway, pki.RoleWorker)
 	c.assertPromisesHeld()
 
 	for _, name := range []string{"guard-1", "gateway-1", "worker-1"} {
 		require.NoError(t, c.StopNode(name, waitTimeout))
-		c.assertTooOld(current, c.GetFile().FindNode(name).Argv)
+		c.assertTooOld(current, nextVersion, c.GetFile().FindNode(name).Argv)
 	}
 	guard := c.GetFile().FindNode("guard-1")
-	c.assertTooOld(current, clusterfile.OverrideFlags(guard.Argv, []string{"--data-dir", t.TempDir()}))
-	c.assertTooOld(current, []string{current, "audit", "replay", "--data-dir", guard.DataDirectory})
+	c.assertTooOld(current, nextVersion, clusterfile.OverrideFlags(guard.Argv, []string{"--data-dir", t.TempDir()}))
+	c.assertTooOld(current, nextVersion, []string{current, "audit", "replay", "--data-dir", guard.DataDirectory})
 	c.startNode(guard.Name)
 	assert.NoDirExists(t, filepath.Join(guard.DataDirectory, "control", "damaged"))
 	output, err := c.runCommand(next, "audit", "verify", "--data-dir", guard.DataDirectory)
+	assert.NoError(t, err, output)
+	output, err = c.runCommand(next, "audit", "replay", "--data-dir", guard.DataDirectory)
 	assert.NoError(t, err, output)
 	assert.Empty(t, c.listNodesThatLogged("malformed"))
 	assert.Empty(t, c.listNodesThatLogged("panic"))
 }
 
 // assertTooOld runs argv with executable instead of its first element, and expects a refusal.
-func (c *cluster) assertTooOld(executable string, argv []string) {
+func (c *cluster) assertTooOld(executable string, requiredVersion int, argv []string) {
 	output, err := c.runCommand(executable, argv[1:]...)
 	var exit *exec.ExitError
 	require.ErrorAs(c, err, &exit, output)
 	assert.Equal(c, 1, exit.ExitCode(), output)
 	assert.NotContains(c, output, "gateway listening")
-	assert.Regexp(c, fmt.Sprintf("too old: .* version %d is required.*\n$", nextVersion), output)
+	assert.Regexp(c, fmt.Sprintf("too old: .* version %d is required.*\n$", requiredVersion), output)
 }
