@@ -11,11 +11,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/deploy"
@@ -33,6 +35,7 @@ const pausedWeight = -1
 // On /endless, output follows until the client leaves. /pending never answers, and counts in pendingCount until then.
 // /connection answers with the address of HAProxy's connection, once the request body has ended.
 // /truncated closes the connection within a chunked body.
+// /lost drops every later packet of its connection, as a lost machine does.
 // It returns the rest of a server line.
 func startGatewayStub(t *testing.T, name string, weight, pendingCount *atomic.Int64) string {
 	operations := ops.New()
@@ -55,6 +58,12 @@ func startGatewayStub(t *testing.T, name string, weight, pendingCount *atomic.In
 			_, _ = io.WriteString(writer, "data: {}\n\n")
 			_ = http.NewResponseController(writer).Flush()
 			panic(http.ErrAbortHandler)
+		case "/lost":
+			conn, _, err := http.NewResponseController(writer).Hijack()
+			if assert.NoError(t, err) {
+				t.Cleanup(func() { _ = conn.Close() })
+				assert.NoError(t, dropPackets(conn.(*net.TCPConn)))
+			}
 		case "/pending":
 			// Over HTTP/1.1, net/http detects a disconnect only after the request body has been read.
 			_, _ = io.Copy(io.Discard, request.Body)
@@ -87,8 +96,8 @@ func startHAProxy(t *testing.T, firstWeight, secondWeight, pendingCount *atomic.
 	firstServer := startGatewayStub(t, "first", firstWeight, pendingCount)
 	secondServer := startGatewayStub(t, "second", secondWeight, pendingCount)
 	config := strings.NewReplacer(
-		"gateway-1.internal:8080 port 9100 agent-port 9100", firstServer,
-		"gateway-2.internal:8080 port 9100 agent-port 9100", secondServer,
+		"gateway-1.internal:8080 port 9101 agent-port 9101", firstServer,
+		"gateway-2.internal:8080 port 9101 agent-port 9101", secondServer,
 	).Replace(deploy.HAProxyConfig)
 	firstWeight.Store(100)
 	secondWeight.Store(100)
@@ -216,6 +225,31 @@ func TestHAProxyAvoidsAPausedGatewayButNeverAll(t *testing.T) {
 	testsupport.WaitUntil(t, time.Minute, 50*time.Millisecond, "both gateways are used", func() bool {
 		return countFirstGateway(t, url) > 0
 	})
+}
+
+func TestHAProxyEndsOnlyTheRequestsOfALostGateway(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("dropping a connection's packets needs a socket filter of Linux")
+	}
+	t.Parallel()
+	var firstWeight, secondWeight, pendingCount atomic.Int64
+	url := startHAProxy(t, &firstWeight, &secondWeight, &pendingCount)
+	pending, err := net.Dial("tcp", strings.TrimPrefix(url, "http://"))
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = pending.Close() })
+	_, err = io.WriteString(pending, "GET /pending HTTP/1.1\r\nHost: a\r\n\r\n")
+	require.NoError(t, err)
+	testsupport.WaitUntil(t, time.Minute, 10*time.Millisecond, "the request arrives", func() bool {
+		return pendingCount.Load() == 1
+	})
+	firstWeight.Store(pausedWeight)
+	secondWeight.Store(pausedWeight)
+
+	response, err := (&http.Client{Timeout: time.Minute}).Post(url+"/lost", "", nil)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	assert.Equal(t, http.StatusBadGateway, response.StatusCode)
+	assert.EqualValues(t, 1, pendingCount.Load(), "a gateway that only fails its checks keeps its request")
 }
 
 func TestHAProxyFollowsTheWeights(t *testing.T) {

@@ -40,8 +40,8 @@ spec:
             - --tls-key=/tls/tls.key
             - --drain-delay=10s
             - --drain-timeout=10m
-            - --ops-listen=:9100
-          ports: [{name: https, containerPort: 8443}, {name: ops, containerPort: 9100}]
+            - --ops-listen=:9101
+          ports: [{name: https, containerPort: 8443}, {name: ops, containerPort: 9101}]
           resources: {requests: {cpu: "1", memory: 2Gi}}
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}

@@ -9,3 +9,6 @@ model: llama
 slots: 16
 capacity-rps: 20
 data-dir: /var/lib/floorguard/worker
+# On SIGTERM the worker drains itself, so a restart causes no shortfall.
+drain-timeout: 5m
+# zone: a
