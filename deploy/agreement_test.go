@@ -67,7 +67,9 @@ func TestSystemdWaitsForAWorkerThatDrainsItself(t *testing.T) {
 		require.Positive(t, duration, name)
 		durations = append(durations, duration)
 	}
-	seconds, err := strconv.Atoi(findValues(t, `TimeoutStopSec=(\d+)`, string(readFile(t, "systemd/floorguard@.service")))[0])
+	seconds, err := strconv.Atoi(
+		findValues(t, `TimeoutStopSec=(\d+)`, string(readFile(t, "systemd/floorguard@.service")))[0],
+	)
 	require.NoError(t, err)
 	assert.Greater(t, time.Duration(seconds)*time.Second,
 		durations[0]+durations[1]+durations[2]+max(durations[1], durations[2]))
