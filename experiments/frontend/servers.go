@@ -114,7 +114,11 @@ type loopHandler struct{ backend *backend }
 
 func (loopHandler) Reserve(int) bool { return true }
 
-func (loopHandler) IsUnthrottled() bool { return false }
+func (loopHandler) AllocateBody(byteCount int) []byte { return make([]byte, 0, byteCount) }
+
+func (loopHandler) ScheduleBody(int) httpserver.BodySchedule {
+	return httpserver.BodySchedule{IsThrottled: true}
+}
 
 func (loopHandler) RefuseRequest(conn httpserver.Exchange, _ error) {
 	conn.WriteResponse(http.StatusBadRequest, nil, nil)

@@ -97,13 +97,13 @@ func newGatewayCommand() *cobra.Command {
 		&config.InFloorBytes,
 		"in-floor-bytes",
 		config.InFloorBytes,
-		"memory for each contracted tenant's in-floor requests (default: 256 MiB and a part of half the machine's)",
+		"memory for each contracted tenant's in-floor requests (default: a share of half the machine's)",
 	)
 	flags.Int64Var(
 		&config.BestEffortBytes,
 		"best-effort-bytes",
 		config.BestEffortBytes,
-		"memory for all best-effort requests; one tenant gets at most half",
+		"memory for all best-effort requests (default: an eighth of the machine's, at most 512 MiB)",
 	)
 	flags.IntVar(
 		&config.MaxConnections,

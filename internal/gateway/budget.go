@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"sync"
 	"sync/atomic"
 
 	"github.com/floorguard/floorguard/internal/base/bufferpool"
@@ -23,6 +22,8 @@ type view struct {
 	// accounts has one element for each tenant.
 	accounts catalog.List[tenantAccount]
 	bounds   allowance.Bounds
+	// connectionSum is that of the accounts' ReservedConnections.
+	connectionSum int64
 }
 
 type tenantAccount struct {
@@ -44,11 +45,7 @@ type account struct {
 	contractBytes, inFloorLimit, floorRPS atomic.Int64
 	inFloorBytes, bestEffortBytes         atomic.Int64
 	bestEffortRequests, reservedQueries   atomic.Int64
-
-	mutex sync.Mutex // protects the fields below
-	// largeBodyCount counts the large bodies of largeBodyWindow that may be in-floor.
-	largeBodyCount  int64
-	largeBodyWindow protocol.Window
+	largeBodies                           largeBodyHistory
 }
 
 func (v *view) withCatalog(next *catalog.Catalog, memory protocol.InFloorMemory) *view {
@@ -58,7 +55,9 @@ func (v *view) withCatalog(next *catalog.Catalog, memory protocol.InFloorMemory)
 			added = append(added, tenantAccount{tenant.ID, new(account)})
 		}
 	}
-	updated := &view{catalog: next, accounts: catalog.Put(v.accounts, added...), bounds: v.bounds}
+	updated := &view{
+		catalog: next, accounts: catalog.Put(v.accounts, added...), bounds: v.bounds, connectionSum: v.connectionSum,
+	}
 	if next.PlansVersion != v.catalog.PlansVersion {
 		updated.updateBounds(memory)
 	}
@@ -74,24 +73,12 @@ func (v *view) updateBounds(memory protocol.InFloorMemory) {
 		owner.inFloorLimit.Store(bounds.LimitBytes)
 		owner.floorRPS.Store(bounds.FloorRPS)
 		owner.contractBytes.Store(bounds.MaxRequestBytes)
-		owner.ReservedConnections.Store(bounds.Connections)
+		v.connectionSum += bounds.Connections - owner.ReservedConnections.Swap(bounds.Connections)
 	}
 }
 
-// countLargeBody counts a large body that may be in-floor, and reports whether the window's count is within the floors.
-func (a *account) countLargeBody(window protocol.Window) (isWithinFloors bool) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if window > a.largeBodyWindow {
-		a.largeBodyWindow = window
-		a.largeBodyCount = 0
-	}
-	a.largeBodyCount++
-	return a.largeBodyCount <= a.floorRPS.Load()
-}
-
-// charge is the memory and the connection that one request holds, in one of two lanes. The in-floor
-// lane belongs to the tenant alone. The best-effort pool is shared, and a tenant may hold no more
+// charge is the memory and the connection that one request holds, in one of two lanes. The in-floor lane has a limit
+// for each tenant, and a memoryBudget for their sum. The best-effort pool is shared, and a tenant may hold no more
 // of its bytes or its requests than remain free, so a flood leaves room for others.
 type charge struct {
 	gateway *gateway
@@ -103,16 +90,18 @@ type charge struct {
 	isQuery bool
 	// isInQueryReserve says that the query is in neither lane.
 	isInQueryReserve bool
-	// isThrottled says that the body is large, and beyond the floors.
-	isThrottled bool
+	// isUncertain says that the body is large, and may well not be in-floor: see large_body.go.
+	isUncertain bool
 	byteCount   int64
 }
 
-// IsUnthrottled implements httpserver.Reserver. A contract entitles its tenant to the bandwidth of one floor of bodies
-// in each window, so only those beyond it are throttled.
-func (c *charge) IsUnthrottled() bool {
-	c.isThrottled = !c.inFloor || !c.account.countLargeBody(c.gateway.getClusterTime().Window())
-	return !c.isThrottled
+// AllocateBody implements httpserver.Reserver. A pooled buffer is faster, but can have twice the size that is charged,
+// so bodies get those only while they hold little of the memory.
+func (c *charge) AllocateBody(byteCount int) []byte {
+	if g := c.gateway; g.inFloorBytes.Load()+g.bestEffortBytes.Load() > g.memory.reservedBytes {
+		return bufferpool.Allocate(byteCount)
+	}
+	return bufferpool.Grow(nil, byteCount)
 }
 
 // Reserve implements httpserver.Reserver.
@@ -146,17 +135,42 @@ func (c *charge) reserveInLane(byteCount int) bool {
 
 // add changes the counters of the charge's lane.
 func (c *charge) add(byteCount, requestCount int64) (withinLimit bool) {
-	config := &c.gateway.config
 	if c.isMultiplexed {
 		requestCount = 0
 	}
 	freeRequests := c.gateway.getRequestLimit() - c.gateway.requestCount.Add(requestCount)
 	if c.inFloor {
-		return c.account.inFloorBytes.Add(byteCount) <= c.account.inFloorLimit.Load()
+		tenantBytes, totalBytes := c.account.inFloorBytes.Add(byteCount), c.gateway.inFloorBytes.Add(byteCount)
+		return byteCount <= 0 || c.hasInFloorRoom(tenantBytes, totalBytes, c.byteCount+byteCount)
 	}
 	hasConnection := c.account.bestEffortRequests.Add(requestCount) <= freeRequests || requestCount == 0
-	return c.account.bestEffortBytes.Add(byteCount) <= config.BestEffortBytes-c.gateway.bestEffortBytes.Add(byteCount) &&
-		hasConnection
+	freeBytes := c.gateway.memory.bestEffortBytes - c.gateway.bestEffortBytes.Add(byteCount)
+	return c.account.bestEffortBytes.Add(byteCount) <= freeBytes && hasConnection
+}
+
+// hasInFloorRoom takes the bytes of the tenant, of all tenants and of the request, each with the new ones.
+func (c *charge) hasInFloorRoom(tenantBytes, totalBytes, requestBytes int64) bool {
+	g, limit := c.gateway, c.account.inFloorLimit.Load()
+	if c.isUncertain {
+		tenantBytes += min(uncertainFreeMultiple*requestBytes, limit/2, tenantBytes-requestBytes)
+	}
+	return tenantBytes <= limit && (g.memory.hasSharedRoom(tenantBytes, totalBytes) ||
+		g.memory.hasReservedRoom(tenantBytes, totalBytes,
+			float64(c.account.ReservedConnections.Load())/float64(max(g.view.Load().connectionSum, 1))))
+}
+
+// getOutputPressure returns the tenant's unsent output or, as that of all tenants nears its bound, the threshold from
+// which each client gets less at a time. The clients of tenants with floors keep their rate for longer.
+func (g *gateway) getOutputPressure(owner *account) (byteCount int64) {
+	totalBytes, hasFloor := g.server.GetUnsentBytes(), owner.ReservedConnections.Load() > 0
+	switch {
+	case totalBytes <= g.memory.outputBytes/4:
+	case hasFloor && totalBytes <= g.memory.outputBytes*3/4:
+		byteCount = singleBlockThresholdBytes
+	default:
+		byteCount = smallChunkThresholdBytes
+	}
+	return max(byteCount, owner.GetUnsentBytes())
 }
 
 // getRequestLimit returns the count of open requests at which none more may be best-effort.
@@ -203,6 +217,6 @@ func (c *charge) releaseConnection() {
 // hasBestEffortRoom reports whether the best-effort pool could take an in-floor charge.
 func (c *charge) hasBestEffortRoom() bool {
 	g := c.gateway
-	return c.account.bestEffortBytes.Load()+2*c.byteCount <= g.config.BestEffortBytes-g.bestEffortBytes.Load() &&
+	return c.account.bestEffortBytes.Load()+2*c.byteCount <= g.memory.bestEffortBytes-g.bestEffortBytes.Load() &&
 		(c.isMultiplexed || c.account.bestEffortRequests.Load() < g.getRequestLimit()-g.requestCount.Load())
 }

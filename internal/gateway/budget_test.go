@@ -8,7 +8,7 @@ import (
 
 // newFullGateway returns a gateway whose request limit is reached by the in-floor charges of one tenant.
 func newFullGateway(t *testing.T) (*gateway, []charge) {
-	g, busy := &gateway{config: Config{MaxConnections: 256, BestEffortBytes: 1 << 20}}, new(account)
+	g, busy := newTestGateway(1<<30, Config{MaxConnections: 256, BestEffortBytes: 1 << 20}), new(account)
 	busy.inFloorLimit.Store(1 << 20)
 	charges := make([]charge, g.getRequestLimit())
 	for index := range charges {

@@ -42,7 +42,7 @@ type streamTail struct {
 // GetOutputRoom implements lifecycle.Output.
 func (g *gateway) GetOutputRoom(request *lifecycle.Request) int {
 	x := request.Attachment.(*exchange)
-	switch tenantBytes := x.account.GetUnsentBytes(); {
+	switch tenantBytes := g.getOutputPressure(x.account); {
 	case x.conn == nil || tenantBytes >= pauseOutputAtBytes:
 		return 0
 	case g.machine.MayHaveUnreadDisconnect(request) && !x.conn.ConfirmClient():
@@ -64,7 +64,7 @@ func (g *gateway) ConfirmClient(request *lifecycle.Request) bool {
 
 // GetMaxChunkBytes implements lifecycle.Output.
 func (g *gateway) GetMaxChunkBytes(request *lifecycle.Request) int {
-	if request.Attachment.(*exchange).account.GetUnsentBytes() >= smallChunkThresholdBytes {
+	if g.getOutputPressure(request.Attachment.(*exchange).account) >= smallChunkThresholdBytes {
 		return smallChunkBytes
 	}
 	return 0

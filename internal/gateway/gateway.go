@@ -106,7 +106,7 @@ type Config struct {
 	// InFloorBytes limits each contracted tenant's open requests that may be in-floor; 0 derives each
 	// tenant's limit from its contracts and the machine's memory.
 	InFloorBytes int64
-	// BestEffortBytes limits all other open requests together.
+	// BestEffortBytes limits all other open requests together; 0 derives it from the machine's memory.
 	BestEffortBytes int64
 	// MaxConnections limits tenant connections; 0 derives it from the descriptor limit.
 	MaxConnections int
@@ -116,8 +116,10 @@ type Config struct {
 func NewDefaultConfig() Config {
 	return Config{DecisionTimeout: time.Second, ReadTimeout: 30 * time.Second,
 		FlushInterval: time.Millisecond, CoalesceInterval: eventloop.DefaultMaxInterval,
-		MaxRequestBytes: 8 << 20, BestEffortBytes: 512 << 20}
+		MaxRequestBytes: 8 << 20}
 }
+
+func (c *Config) getMinLaneBytes() int64 { return 2 * int64(c.MaxRequestBytes+requestOverheadBytes) }
 
 func (c *Config) validate() error {
 	switch {
@@ -149,11 +151,10 @@ func (c *Config) validate() error {
 		return fmt.Errorf("invalid --coalesce-interval %s: expected 0 to %s", c.CoalesceInterval, eventloop.MaxInterval)
 	case c.MaxRequestBytes <= 0 || c.MaxRequestBytes > maxBodyBytes:
 		return fmt.Errorf("invalid --max-request-bytes %d: expected 1 to %d", c.MaxRequestBytes, maxBodyBytes)
-	case min(cmp.Or(c.InFloorBytes, defaultTenantBytes), c.BestEffortBytes) <
-		2*int64(c.MaxRequestBytes+requestOverheadBytes):
+	case min(cmp.Or(c.InFloorBytes, math.MaxInt64), cmp.Or(c.BestEffortBytes, math.MaxInt64)) < c.getMinLaneBytes():
 		return fmt.Errorf(
 			"--in-floor-bytes and --best-effort-bytes must each be at least %d, for two requests of --max-request-bytes",
-			2*(c.MaxRequestBytes+requestOverheadBytes),
+			c.getMinLaneBytes(),
 		)
 	case c.MaxConnections < 0:
 		return fmt.Errorf("invalid --max-connections %d: expected 0 or more", c.MaxConnections)
@@ -172,7 +173,7 @@ type gateway struct {
 	acceptor    sync.WaitGroup
 	listener    net.Listener
 	config      Config
-	memory      protocol.InFloorMemory
+	memory      memoryBudget
 	start       time.Time
 	endpoint    transport.Endpoint
 	server      httpserver.Server
@@ -189,6 +190,7 @@ type gateway struct {
 	goroutines sync.WaitGroup
 
 	view            atomic.Pointer[view]
+	inFloorBytes    atomic.Int64
 	bestEffortBytes atomic.Int64
 	requestCount    atomic.Int64 // of both lanes
 	reservedQueries atomic.Int64
@@ -302,10 +304,11 @@ func newGateway(peers context.Context, config Config, endpoint string) (*gateway
 	if config.MaxConnections == 0 || config.MaxConnections > descriptors-workerLinks {
 		config.MaxConnections = descriptors - workerLinks
 	}
-	memory, err := configureMemory(config.InFloorBytes)
+	availableBytes, err := configureMemory()
 	if err != nil {
 		return nil, err
 	}
+	memory := divideMemory(availableBytes, &config)
 	// The start is in the past so that every monotonic reading is positive.
 	g := &gateway{
 		config: config,
@@ -329,6 +332,7 @@ func newGateway(peers context.Context, config Config, endpoint string) (*gateway
 		ReadTimeout:           config.ReadTimeout,
 		StaleAge:              config.DecisionTimeout,
 		MaxAccountOutputBytes: maxUnreadOutputBytes,
+		MaxOutputBytes:        memory.outputBytes,
 		AccountBytesPerSecond: cores * tenantBytesPerCoreSecond,
 	}
 	if config.TLSCertificateFile != "" {
@@ -362,7 +366,7 @@ func newGateway(peers context.Context, config Config, endpoint string) (*gateway
 			Endpoint:            endpoint,
 			Host:                uint32(xxh3.HashString(hostName)),
 			MeasureContention:   new(contentionMeter).measureContention,
-			Memory:              memory,
+			Memory:              memory.tenantLimits,
 			Unreported:          config.Unreported.Windows,
 		},
 		g,

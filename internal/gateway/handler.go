@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -45,6 +46,9 @@ type exchange struct {
 	retryCount uint8
 	// usageBounds is nil unless the request is GET /v1/usage with a range.
 	usageBounds *audit.Query
+	// headArrival is the monotonic time at which an inference request's head arrived. large is nil for a small body.
+	headArrival time.Duration
+	large       *largeBody
 }
 
 // RefuseRequest implements httpserver.Handler.
@@ -228,16 +232,13 @@ func (x *exchange) readBody() *apiError {
 	contractBytes := int(x.account.contractBytes.Load())
 	limit := min(max(x.gateway.config.MaxRequestBytes, contractBytes), maxBodyBytes)
 	x.inFloor = contractBytes > 0 && x.conn.GetHeader().ContentLength() <= contractBytes
-	body, err := x.conn.ReadBody(limit, &x.charge)
-	if err == nil && x.isThrottled {
-		if excess := estimateParsingCost(body) - len(body); excess > 0 && !x.conn.ThrottleParsing(excess) {
-			body, err = body[:min(len(body), modelSearchBytes)], httpserver.ErrOverLimit
-		}
+	body, err := x.conn.ReadBody(limit, x)
+	if err == nil && !x.beginParsing(body) {
+		body, err = body[:min(len(body), modelSearchBytes)], httpserver.ErrOverLimit
 	}
 	x.view = x.gateway.view.Load() // the read may have taken seconds
 	if errors.Is(err, httpserver.ErrOverLimit) {
-		x.Attempt.Model = x.guessModel(body)
-		return x.shed()
+		return x.shedUnreadBody(body)
 	} else if err != nil {
 		return newReadError(err, limit)
 	}
@@ -311,6 +312,7 @@ func (x *exchange) screenHead() *apiError {
 	head := lifecycle.Head{Age: x.conn.MeasureHeadAge(), BodyBytes: bodyBytes}
 	now := g.lock()
 	defer g.mutex.Unlock()
+	x.headArrival = now - head.Age
 	if !g.machine.ScreenHead(now, &x.Request, head) {
 		return nil
 	}
@@ -333,10 +335,21 @@ func (x *exchange) identifyModel() protocol.ModelID {
 }
 
 func (x *exchange) submitInference() *apiError {
-	header := x.conn.GetHeader()
 	if failure := x.readBody(); failure != nil {
+		x.endTurn()
 		return failure
 	}
+	failure := x.parseBody()
+	if failure = cmp.Or(failure, x.classifyLargeBody(failure == nil)); failure != nil {
+		return failure
+	}
+	x.OverBudget = x.inFloor && !x.hasBestEffortRoom()
+	x.submit()
+	return nil
+}
+
+func (x *exchange) parseBody() *apiError {
+	header := x.conn.GetHeader()
 	summary, failure := summarizeBody(x.Body, x.Endpoint)
 	x.Async = prefersAsync(header.PeekAll("Prefer"))
 	switch {
@@ -359,8 +372,6 @@ func (x *exchange) submitInference() *apiError {
 	x.setPrefixHashes(&summary)
 	x.Attempt.BodyHash = xxh3.Hash(x.Body) + uint64(x.Endpoint)
 	x.Trace = readTraceContext(header)
-	x.OverBudget = x.inFloor && !x.hasBestEffortRoom()
-	x.submit()
 	return nil
 }
 
@@ -405,7 +416,7 @@ func (x *exchange) serveLookup(requestID []byte, query string) *apiError {
 }
 
 func (x *exchange) submitQuery() *apiError {
-	if _, err := x.conn.ReadBody(requestOverheadBytes, &x.charge); errors.Is(err, httpserver.ErrOverLimit) {
+	if _, err := x.conn.ReadBody(requestOverheadBytes, x); errors.Is(err, httpserver.ErrOverLimit) {
 		return x.shed()
 	} else if err != nil {
 		return newReadError(err, requestOverheadBytes)
@@ -420,7 +431,7 @@ func (x *exchange) submitQuery() *apiError {
 func (x *exchange) submit() {
 	x.Attachment, x.view = x, nil
 	age, hasLeft := x.conn.MeasureInputAge()
-	arrival := x.gateway.readMonotonic() - age
+	arrival := x.adjustArrival(x.gateway.readMonotonic() - age)
 	x.HasLeft, x.SharesConnection = hasLeft, x.isMultiplexed
 	x.sampleTiming()
 	now := x.gateway.lock() // An eviction calls the listener from another goroutine, and must find the request submitted.

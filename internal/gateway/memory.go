@@ -11,22 +11,70 @@ import (
 )
 
 const (
-	// defaultTenantBytes is the least memory for a contracted tenant's open requests, unless --in-floor-bytes is given.
+	// These divide the memory among the open requests that may be in-floor, the others, and the unread output.
+	// The rest is for connections, the catalog and garbage.
+	inFloorMemoryDivisor, bestEffortMemoryDivisor, outputMemoryDivisor = 2, 8, 8
+	// maxDefaultBestEffortBytes limits the default of Config.BestEffortBytes.
+	maxDefaultBestEffortBytes = 512 << 20
+	// defaultTenantBytes is the least limit of a contracted tenant, unless --in-floor-bytes is given.
 	defaultTenantBytes = 256 << 20
-	// inFloorPoolFraction of the memory is divided among those tenants in addition.
-	inFloorPoolFraction = 0.5
+	// One part in reserveDivisor of the in-floor memory is reserved for each tenant's floors, and the rest is shared.
+	reserveDivisor = 8
+	// A tenant leaves a part of what it holds free in the shared memory, up to a part of all of that. So the tenants
+	// that hold the most are refused first.
+	heldFreeDivisor, sharedFreeDivisor = 4, 8
 	// heapLimitFraction keeps the garbage collector from doubling a heap that is full of bodies.
 	heapLimitFraction = 0.9
 )
 
-// configureMemory returns the memory for in-floor requests. It also limits the heap, unless GOMEMLIMIT does.
-func configureMemory(inFloorBytes int64) (protocol.InFloorMemory, error) {
-	if inFloorBytes != 0 {
-		return protocol.InFloorMemory{TenantBytes: inFloorBytes}, nil
+// memoryBudget has the bounds on the sums over all tenants.
+type memoryBudget struct {
+	// sharedBytes and reservedBytes are for the open requests that may be in-floor.
+	sharedBytes, reservedBytes   int64
+	bestEffortBytes, outputBytes int64
+	// tenantLimits sets each tenant's own limit, which it can reach while the others hold nothing.
+	tenantLimits protocol.InFloorMemory
+}
+
+// divideMemory returns the budget for availableBytes. Config.InFloorBytes and Config.BestEffortBytes may exceed it.
+func divideMemory(availableBytes int64, config *Config) memoryBudget {
+	inFloorBytes := availableBytes / inFloorMemoryDivisor
+	budget := memoryBudget{
+		reservedBytes:   inFloorBytes / reserveDivisor,
+		sharedBytes:     inFloorBytes - inFloorBytes/reserveDivisor,
+		bestEffortBytes: config.BestEffortBytes,
+		outputBytes:     availableBytes / outputMemoryDivisor,
 	}
+	if config.BestEffortBytes == 0 {
+		budget.bestEffortBytes = max(
+			min(availableBytes/bestEffortMemoryDivisor, maxDefaultBestEffortBytes), config.getMinLaneBytes())
+	}
+	if config.InFloorBytes != 0 {
+		budget.tenantLimits.TenantBytes = config.InFloorBytes
+		budget.sharedBytes = max(budget.sharedBytes, config.InFloorBytes+config.InFloorBytes/(sharedFreeDivisor-1))
+		return budget
+	}
+	maxTenantBytes := budget.sharedBytes - budget.sharedBytes/sharedFreeDivisor
+	budget.tenantLimits.TenantBytes = min(defaultTenantBytes, maxTenantBytes)
+	budget.tenantLimits.PoolBytes = maxTenantBytes - budget.tenantLimits.TenantBytes
+	return budget
+}
+
+// hasSharedRoom reports whether a tenant may hold tenantBytes of the totalBytes that may be in-floor.
+func (b *memoryBudget) hasSharedRoom(tenantBytes, totalBytes int64) bool {
+	return totalBytes+min(tenantBytes/heldFreeDivisor, b.sharedBytes/sharedFreeDivisor) <= b.sharedBytes
+}
+
+// hasReservedRoom is hasSharedRoom for a tenant with that share of the reserve.
+func (b *memoryBudget) hasReservedRoom(tenantBytes, totalBytes int64, share float64) bool {
+	return float64(tenantBytes) <= share*float64(b.reservedBytes) && totalBytes <= b.sharedBytes+b.reservedBytes
+}
+
+// configureMemory returns the memory of the machine, the container or GOMEMLIMIT. Without the last, it limits the heap.
+func configureMemory() (availableBytes int64, err error) {
 	available, err := memlimit.FromSystem()
 	if err != nil {
-		return protocol.InFloorMemory{}, fmt.Errorf("read the machine's memory size, or give --in-floor-bytes: %w", err)
+		return 0, fmt.Errorf("read the machine's memory size: %w", err)
 	}
 	if groupLimit, err := memlimit.FromCgroup(); err == nil {
 		available = min(available, groupLimit)
@@ -35,6 +83,5 @@ func configureMemory(inFloorBytes int64) (protocol.InFloorMemory, error) {
 		debug.SetMemoryLimit(int64(heapLimitFraction * float64(available)))
 	}
 	heapLimit := debug.SetMemoryLimit(-1) // A negative value only reads the limit.
-	poolBytes := inFloorPoolFraction * min(float64(available), float64(heapLimit)/heapLimitFraction)
-	return protocol.InFloorMemory{TenantBytes: defaultTenantBytes, PoolBytes: int64(poolBytes)}, nil
+	return int64(min(float64(available), float64(heapLimit)/heapLimitFraction)), nil
 }

@@ -21,7 +21,7 @@ type largeBodyExchange struct {
 func (*largeBodyExchange) GetHeader() *fasthttp.RequestHeader { return new(fasthttp.RequestHeader) }
 
 func (e *largeBodyExchange) ReadBody(_ int, reserver httpserver.Reserver) ([]byte, error) {
-	reserver.IsUnthrottled()
+	reserver.ScheduleBody(len(e.body))
 	return []byte(e.body), nil
 }
 
@@ -36,7 +36,7 @@ func TestBodyOfManyItemsIsThrottledByItsParsingCost(t *testing.T) {
 		`QUJD`: false, `Prose has a comma or two in a sentence, and few line breaks.\n`: false,
 	} {
 		conn := &largeBodyExchange{body: strings.Repeat(item, 100_000)}
-		x := &exchange{conn: conn, charge: charge{gateway: new(gateway), account: new(account)}}
+		x := &exchange{conn: conn, charge: charge{gateway: startTestGateway(t, 1<<30), account: new(account)}}
 		require.Nil(t, x.readBody())
 		if isCostly {
 			assert.Greater(t, conn.excessBytes, 2*len(conn.body), item)

@@ -135,7 +135,7 @@ func (g *gateway) readGuardFrames(guard *lifecycle.Guard, conn *transport.Conn) 
 				if !catalog.IsSameList(previous.catalog.Members, current.Members) {
 					g.config.GuardCache.Update(current.ListMemberAddresses())
 				}
-				g.view.Store(previous.withCatalog(current, g.memory))
+				g.view.Store(previous.withCatalog(current, g.memory.tenantLimits))
 			}
 		default: // a frame of a later release
 		}

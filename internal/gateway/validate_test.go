@@ -120,7 +120,7 @@ func TestGeneratedIDCarriesClusterTime(t *testing.T) {
 }
 
 func TestBudgetIsolatesTenantsAndLanes(t *testing.T) {
-	g := &gateway{config: Config{MaxConnections: 1000, BestEffortBytes: 16 << 20}}
+	g := newTestGateway(1<<30, Config{MaxConnections: 1000, BestEffortBytes: 16 << 20})
 	var held []*charge
 	fill := func(owner *account, inFloor bool) (count int) {
 		for ; ; count++ {
@@ -162,7 +162,7 @@ func BenchmarkSummarizeBody(b *testing.B) {
 }
 
 func TestBestEffortLeavesConnectionsForOthers(t *testing.T) {
-	g := &gateway{config: NewDefaultConfig()}
+	g := newTestGateway(1<<30, NewDefaultConfig())
 	g.config.MaxConnections = 16
 	var charges []*charge
 	countAccepted := func(inFloor bool) (count int) {

@@ -8,15 +8,12 @@ import (
 	"io"
 	"math"
 	"net"
-	"net/http/httputil"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/floorguard/floorguard/internal/base/bufferpool"
 	"golang.org/x/net/http2"
 )
 
@@ -115,7 +112,8 @@ func newConn(server *Server, raw net.Conn) (*Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Conn{server: server, socket: socket{Socket: adopted, outputLimit: server.MaxAccountOutputBytes}, keepAlive: true}
+	c := &Conn{server: server, keepAlive: true,
+		socket: socket{Socket: adopted, server: server, outputLimit: server.MaxAccountOutputBytes}}
 	c.socket.drained.L = &c.socket.mutex
 	c.socket.RecordArrivals()
 	c.stream = &c.socket
@@ -368,96 +366,4 @@ func (c *Conn) classifyError(err error) error {
 		return ErrHeaderTooLarge
 	}
 	return err
-}
-
-// Reserver grants memory for a request body.
-type Reserver interface {
-	// Reserve reports whether byteCount more bytes may be allocated.
-	Reserve(byteCount int) bool
-	// IsUnthrottled reports whether the body is exempt from AccountBytesPerSecond. It is called once, for a large body.
-	IsUnthrottled() bool
-}
-
-// PeekBody returns the start of the body, as far as it is buffered. The result is valid until the handler returns.
-func (c *Conn) PeekBody() []byte {
-	buffered, _ := c.reader.Peek(min(c.reader.Buffered(), max(c.unreadBytes, 0)))
-	return buffered
-}
-
-// ReadBody reads a body of at most limit bytes. Call it from ServeBody, before
-// leaving an exchange open. With ErrOverLimit it returns the start of the body, if some has
-// arrived, which is valid until the handler returns.
-func (c *Conn) ReadBody(limit int, reserver Reserver) ([]byte, error) {
-	length := c.unreadBytes
-	if length > limit {
-		return nil, ErrBodyTooLarge
-	}
-	isThrottled := length >= minThrottledBytes && !reserver.IsUnthrottled()
-	if isThrottled && !c.throttleBody(length) || !reserver.Reserve(max(length, 0)) {
-		return c.PeekBody(), ErrOverLimit
-	}
-	if c.expectsContinue && c.header.IsHTTP11() {
-		c.mutex.Lock()
-		output := c.getOutputLocked()
-		*output = append(*output, "HTTP/1.1 100 Continue\r\n\r\n"...)
-		c.flushLocked()
-		c.mutex.Unlock()
-	}
-	var buffer []byte
-	var err error
-	if length == chunkedLength {
-		buffer, err = c.readChunkedBody(limit, reserver)
-	} else {
-		buffer = bufferpool.Grow(nil, length)
-		length, err = c.socket.ReadFull(c.reader, buffer[:length])
-		buffer = buffer[:length]
-	}
-	if err != nil {
-		c.unreadBytes = chunkedLength // the position in the input is unknown
-		return buffer, c.classifyError(err)
-	}
-	c.unreadBytes = 0
-	c.setPhase(phaseServing)
-	return buffer, nil
-}
-
-func (c *Conn) readChunkedBody(limit int, reserver Reserver) ([]byte, error) {
-	var body []byte
-	chunks := httputil.NewChunkedReader(c.reader)
-	isThrottled := sync.OnceValue(func() bool { return !reserver.IsUnthrottled() })
-	for reserved := 0; ; {
-		if len(body) == reserved {
-			step := min(max(reserved, minChunkedBytes), limit+1-reserved)
-			if step >= minThrottledBytes && isThrottled() && !c.throttleBody(step) || !reserver.Reserve(step) {
-				return body, ErrOverLimit
-			}
-			body, reserved = slices.Grow(body, step), reserved+step
-		}
-		count, err := chunks.Read(body[len(body):reserved])
-		body = body[:len(body)+count]
-		if len(body) > limit {
-			return nil, ErrBodyTooLarge
-		} else if err == io.EOF {
-			return body, c.skipTrailer()
-		} else if err != nil {
-			return nil, err
-		}
-	}
-}
-
-// skipTrailer accepts only field lines, so that it cannot consume the next request.
-func (c *Conn) skipTrailer() error {
-	for total := 0; total < MaxHeaderBytes; {
-		line, err := c.reader.ReadSlice('\n')
-		if err != nil || string(line) == "\r\n" {
-			return err
-		}
-		name, value, _ := bytes.Cut(line, []byte(":"))
-		if bytes.ContainsAny(name, " \t") ||
-			!bytes.HasSuffix(value, []byte("\r\n")) {
-			return errAmbiguousFraming
-		}
-		total += len(line)
-	}
-	return ErrHeaderTooLarge
 }

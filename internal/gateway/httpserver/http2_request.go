@@ -290,14 +290,17 @@ func (s *stream) ReadBody(limit int, reserver Reserver) ([]byte, error) {
 func (s *stream) readSizedBody(length int, reserver Reserver) error {
 	// The initial window may arrive during the throttling, so its memory comes first.
 	initialBytes := min(length, initialWindowBytes)
-	if !reserver.Reserve(initialBytes) ||
-		length >= minThrottledBytes && !reserver.IsUnthrottled() && !s.throttleBody(length) ||
+	var schedule BodySchedule
+	if length >= minThrottledBytes {
+		schedule = reserver.ScheduleBody(length)
+	}
+	if !reserver.Reserve(initialBytes) || !s.waitToGrantWindow(schedule, length) ||
 		length > initialBytes && !reserver.Reserve(length-initialBytes) {
 		return ErrOverLimit
 	}
 	var buffer []byte
 	if length > initialBytes {
-		buffer = bufferpool.Grow(nil, length) // This can take milliseconds, for which the event loop must not wait.
+		buffer = reserver.AllocateBody(length) // This can take milliseconds, for which the event loop must not wait.
 	}
 	s.conn.mutex.Lock()
 	defer s.conn.mutex.Unlock()
@@ -314,9 +317,17 @@ func (s *stream) readSizedBody(length int, reserver Reserver) error {
 	return nil
 }
 
+// waitToGrantWindow is BodySchedule.waitToRead. It ends the turn, because the event loop reads the stream's frames.
+func (s *stream) waitToGrantWindow(schedule BodySchedule, byteCount int) bool {
+	if schedule.Task != nil {
+		defer schedule.Task.EndTurn()
+	}
+	return schedule.waitToRead(byteCount, s.throttleBody)
+}
+
 // readUnsizedBody reserves memory for what has arrived before it grants a window, which at most doubles the body.
 func (s *stream) readUnsizedBody(limit int, reserver Reserver) error {
-	isThrottled := sync.OnceValue(func() bool { return !reserver.IsUnthrottled() })
+	var schedule BodySchedule
 	for reservedBytes := 0; ; {
 		s.conn.mutex.Lock()
 		byteCount, isWhole := len(s.body), s.isInputEnded
@@ -325,7 +336,10 @@ func (s *stream) readUnsizedBody(limit int, reserver Reserver) error {
 			return ErrBodyTooLarge
 		}
 		step := byteCount - reservedBytes
-		if !reserver.Reserve(step) || byteCount >= minThrottledBytes && isThrottled() && !s.throttleBody(step) {
+		if reservedBytes < minThrottledBytes && byteCount >= minThrottledBytes {
+			schedule = reserver.ScheduleBody(byteCount)
+		}
+		if !reserver.Reserve(step) || !s.waitToGrantWindow(schedule, step) {
 			return ErrOverLimit
 		} else if isWhole {
 			return nil
@@ -402,7 +416,7 @@ func (s *stream) abortLocked() {
 	if s.listener != nil {
 		go s.listener.HandleDisconnect() // The caller may hold the listener's own mutex.
 	}
-	s.account.outputBytes.Add(-int64(s.unsent.GetLength()))
+	s.conn.server.releaseOutput(s.account, s.unsent.GetLength())
 	s.unsent.Discard(s.unsent.GetLength())
 	if s.writeTracker != nil {
 		s.writeTracker.endOffset.Store(failedOffset)

@@ -202,7 +202,7 @@ func (s *stream) writeDataLocked(data []byte, isLast bool) {
 		return
 	}
 	s.unsent.Append(data)
-	if s.account.outputBytes.Add(int64(len(data))) > h.server.MaxAccountOutputBytes {
+	if !h.server.chargeOutput(s.account, len(data), h.server.MaxAccountOutputBytes) {
 		s.resetLocked(http2.ErrCodeEnhanceYourCalm)
 	}
 	s.enqueueLocked()
@@ -237,7 +237,7 @@ func (s *stream) sendUnsentLocked() {
 		return
 	}
 	byteCount := s.writeFrameLocked(s.unsent.Peek(), s.unsent.GetLength())
-	s.account.outputBytes.Add(-int64(byteCount))
+	s.conn.server.releaseOutput(s.account, byteCount)
 	s.unsent.Discard(byteCount)
 	s.enqueueLocked()
 }

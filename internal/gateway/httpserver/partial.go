@@ -47,5 +47,23 @@ func (c *Conn) GetUnsentBytes() (byteCount int) {
 	return byteCount
 }
 
+// GetUnsentBytes returns the sum of Account.GetUnsentBytes.
+func (s *Server) GetUnsentBytes() int64 { return s.outputBytes.Load() }
+
+// outputPerFreeByte is the multiple of the free part of MaxOutputBytes that one account may hold.
+const outputPerFreeByte = 4
+
+// chargeOutput adds byteCount, which is negative for a release, to the account's unsent output. It reports whether that
+// is within accountLimit and MaxOutputBytes.
+func (s *Server) chargeOutput(account *Account, byteCount int, accountLimit int64) (isWithinLimits bool) {
+	accountBytes, totalBytes := account.outputBytes.Add(int64(byteCount)), s.outputBytes.Add(int64(byteCount))
+	return accountBytes <= accountLimit &&
+		(s.MaxOutputBytes == 0 || accountBytes <= outputPerFreeByte*(s.MaxOutputBytes-totalBytes))
+}
+
+func (s *Server) releaseOutput(account *Account, byteCount int) {
+	s.chargeOutput(account, -byteCount, 0)
+}
+
 // GetUnsentBytes returns the size of the flushed output of the account's connections that the kernel has not accepted.
 func (a *Account) GetUnsentBytes() int64 { return a.outputBytes.Load() }

@@ -67,6 +67,8 @@ type Server struct {
 	// MaxAccountOutputBytes limits the output that one account's clients have not
 	// yet read. A connection that would exceed it is closed.
 	MaxAccountOutputBytes int64
+	// MaxOutputBytes limits the sum over all accounts; 0 is no limit. Those that hold the most reach it first.
+	MaxOutputBytes int64
 	// AccountBytesPerSecond paces the reading of one account's large bodies. 0 is no limit.
 	AccountBytesPerSecond int
 
@@ -87,6 +89,8 @@ type Server struct {
 	connectionCount, floorConnectionCount atomic.Int64
 	// handshakeCount counts the connections whose TLS handshake has not ended.
 	handshakeCount atomic.Int64
+	// outputBytes is the sum of Account.outputBytes.
+	outputBytes atomic.Int64
 	// These count the HTTP/2 connections that have more input than their last turn could read.
 	reservedBacklogCount, otherBacklogCount atomic.Int64
 

@@ -35,7 +35,9 @@ type echoHandler struct {
 
 func (*echoHandler) Reserve(int) bool { return true }
 
-func (*echoHandler) IsUnthrottled() bool { return false }
+func (*echoHandler) AllocateBody(byteCount int) []byte { return make([]byte, 0, byteCount) }
+
+func (*echoHandler) ScheduleBody(int) BodySchedule { return BodySchedule{IsThrottled: true} }
 
 func (h *echoHandler) HandleDisconnect() { h.disconnects <- struct{}{} }
 

@@ -13,12 +13,13 @@ import (
 // drainStepBytes is the output that a client must read within each writeTimeout.
 const drainStepBytes = 64 << 10
 
-var errOutputLimit = errors.New("unread output exceeds MaxAccountOutputBytes")
+var errOutputLimit = errors.New("unread output exceeds MaxAccountOutputBytes or MaxOutputBytes")
 
 // socket is a connection whose Write never blocks. What the kernel does not
 // accept is charged to the account and written by a temporary goroutine.
 type socket struct {
 	*eventloop.Socket
+	server      *Server
 	account     atomic.Pointer[Account]
 	draining    atomic.Bool
 	isReset     atomic.Bool // by the client, without a FIN
@@ -96,8 +97,8 @@ func (s *socket) writeLocked(data []byte) (int, error) {
 		s.draining.Store(true)
 		go s.drain()
 	}
-	if s.charged.outputBytes.Add(int64(len(rest))) > s.outputLimit {
-		s.charged.outputBytes.Add(-int64(len(rest)))
+	if !s.server.chargeOutput(s.charged, len(rest), s.outputLimit) {
+		s.server.releaseOutput(s.charged, len(rest))
 		return 0, errOutputLimit
 	}
 	s.writtenBytes += int64(len(rest))
@@ -118,7 +119,7 @@ func (s *socket) drain() {
 		}
 		s.mutex.Lock()
 		s.backlog.Discard(len(step))
-		s.charged.outputBytes.Add(-int64(len(step)))
+		s.server.releaseOutput(s.charged, len(step))
 	}
 	s.draining.Store(false)
 	s.drained.Broadcast()

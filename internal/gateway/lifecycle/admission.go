@@ -67,6 +67,9 @@ func (a *admission) screenHead(request *Request, head Head) (isShed bool) {
 	return !request.admission.hasHeadroom
 }
 
+// IsBestEffortByHead reports whether Machine.ScreenHead has found that no floor has room for the request.
+func (r *Request) IsBestEffortByHead() bool { return r.admission.hasHeadroom }
+
 // mayBeInFloor reports whether any contract of the tenant could cover a request in that window, whatever its model.
 func (a *admission) mayBeInFloor(tenant protocol.TenantID, window protocol.Window, bodyBytes int) bool {
 	contracts := a.catalog.Plans.FindPlan(window).FindContracts(tenant)

@@ -58,7 +58,7 @@ type Socket struct {
 	readBudget   int
 	// isServing is set while Read must not block.
 	isServing bool
-	// task is that of RunHandshake, or nil. It belongs to the reader.
+	// task is that of SetTask, or nil. It belongs to the reader.
 	task *Task
 	// next is that of ServeThen, until it is started.
 	next atomic.Pointer[func()]

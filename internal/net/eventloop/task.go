@@ -2,6 +2,7 @@ package eventloop
 
 import (
 	"container/list"
+	"context"
 	"io"
 	"net"
 	"time"
@@ -18,6 +19,7 @@ type Task struct {
 	hasTurn  bool
 	// hasStarted says that the task has had a turn.
 	hasStarted bool
+	waitTime   time.Duration
 
 	// taskScheduler.mutex protects the fields below. element is nil unless the task waits. since is the start of its
 	// wait or turn, from Loop.start.
@@ -34,6 +36,20 @@ func (l *Loop) NewTask(priority Priority, key any) *Task {
 // BeginTurn waits for a turn, unless the task has one.
 func (t *Task) BeginTurn() { _ = t.beginTurn(nil, func() error { return nil }) }
 
+// BeginTurnWithin is BeginTurn, but reports false if the task has had no turn within timeout.
+func (t *Task) BeginTurnWithin(timeout time.Duration) bool {
+	if t.hasStarted {
+		t.BeginTurn()
+		return true
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	return t.beginTurn(ctx.Done(), ctx.Err) == nil
+}
+
+// GetWaitTime returns the time for which the task has waited for its turns.
+func (t *Task) GetWaitTime() time.Duration { return t.waitTime }
+
 // beginTurn is BeginTurn, but gives up with the error of checkCancelled, which it calls after each signal.
 func (t *Task) beginTurn(signal <-chan struct{}, checkCancelled func() error) error {
 	if t.hasTurn {
@@ -41,7 +57,9 @@ func (t *Task) beginTurn(signal <-chan struct{}, checkCancelled func() error) er
 	} else if err := checkCancelled(); err != nil {
 		return err
 	}
-	if !t.loop.tasks.addTask(t, time.Since(t.loop.start)) {
+	start := time.Now()
+	defer func() { t.waitTime += time.Since(start) }()
+	if !t.loop.tasks.addTask(t, start.Sub(t.loop.start)) {
 		t.loop.RequestRound()
 	}
 	for !t.hasTurn {
@@ -73,12 +91,15 @@ func (t *Task) EndTurn() {
 	}
 }
 
-// RunHandshake calls handshake as the socket's reader. Each Read that returns input begins a turn of task, and each
-// that waits ends it. If the peer closes before the first turn, the Read fails, so nothing is computed for a client
-// that has left. It may close after its last message.
+// SetTask makes each Read that returns input begin a turn of task, and each that waits end it. If the peer closes
+// before the first turn, the Read fails, so nothing is computed for a client that has left. It may close after its
+// last message. Only the socket's reader may call it, and in a handler only with nil, which ends this mode.
+func (s *Socket) SetTask(task *Task) { s.task = task }
+
+// RunHandshake calls handshake in the turns of task: see SetTask.
 func (s *Socket) RunHandshake(task *Task, handshake func() error) error {
-	s.task = task
-	defer func() { s.task = nil }()
+	s.SetTask(task)
+	defer s.SetTask(nil)
 	defer task.EndTurn()
 	return handshake()
 }
