@@ -89,7 +89,7 @@ func TestSignalAroundANewEpochLosesNoResult(t *testing.T) {
 	} {
 		t.Run(signalTime, func(t *testing.T) {
 			c, key := startDeployedCluster(t)
-			arguments := []string{"--service-time-ms", "2"}
+			arguments := []string{"--service-time-ms", "2", "--data-dir="}
 			if hasDataDirectory {
 				arguments = append(arguments, "--data-dir", t.TempDir())
 			}

@@ -111,8 +111,8 @@ func newWorkerCommand() *cobra.Command {
 	flags.IntVar(&config.Limits.MaxUnfetchedBytes, "max-unfetched-bytes", config.Limits.MaxUnfetchedBytes,
 		"size limit of the results that no client has received; near it, the tenants with the most are refused")
 	flags.StringVar(&config.DataDirectory, "data-dir", "",
-		"`directory` that stores unfetched results, unless the cluster has a result_store; "+
-			"without either, a shutdown waits for their clients")
+		"`directory` that stores unfetched results, unless the cluster has a result_store; empty for none "+
+			"(default: in $XDG_STATE_HOME or ~/.local/state)")
 	flags.StringVar(&config.ImportedResults, "import-results", "",
 		"`file` in which release 0.3.0 saved this cluster's results; the worker serves them, and leaves the file unchanged")
 	serviceTime := flags.Float64(
@@ -131,6 +131,7 @@ func newWorkerCommand() *cobra.Command {
 		config.Logger = node.Logger
 		config.Ops, config.EnableFaultInjection = node.Ops, node.EnableFaultInjection
 		config.Simulator.ServiceTime = time.Duration(*serviceTime * float64(time.Millisecond))
+		config.UsesDefaultDataDirectory = !flags.Changed("data-dir")
 		config.Backend.StallTimeout = config.Simulator.StallTimeout
 		config.Backend.MeasureCancelDelay = *cancelDelay == ""
 		if config.CancelDelay, err = parseCancelDelay(*cancelDelay, config.Backend.URL != ""); err != nil {

@@ -141,7 +141,7 @@ func (g *gateway) readStores(
 }
 
 func readStore(ctx context.Context, store *resultstore.Store, read *lifecycle.StoreRead) storeAnswer {
-	ctx, cancel := resultstore.WatchProgress(ctx, connectionStallTimeout, func(error) bool { return true })
+	ctx, cancel := resultstore.WatchProgress(ctx, connectionStallTimeout)
 	defer cancel()
 	output, err := store.Read(ctx, read.Name, read.FirstBlock, read.BlockCount)
 	return storeAnswer{store, output, err}

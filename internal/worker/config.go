@@ -50,6 +50,9 @@ type Config struct {
 	// DataDirectory is the result store, unless the cluster has a shared one. Without either, results are only in
 	// memory, and a shutdown waits for their clients.
 	DataDirectory string
+	// UsesDefaultDataDirectory replaces it with one in the machine's state directory. That may not outlast a container, so
+	// a shutdown waits for the clients of its results.
+	UsesDefaultDataDirectory bool
 	// ImportedResults, unless empty, is a file in which release 0.3.0 saved results of this cluster.
 	ImportedResults string
 	// DrainTimeout, unless 0, is how long a shutdown waits until the floors no longer need the workers. They then stop

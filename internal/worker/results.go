@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/floorguard/floorguard/internal/base/statedirectory"
 	"github.com/floorguard/floorguard/internal/base/wait"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/resultstore"
@@ -27,11 +28,14 @@ const (
 	// maxStoreOperations bounds the concurrent removals, and also the loads. The core bounds the writes.
 	maxStoreOperations = 32
 	// storeTimeout bounds a removal, and the time for which a write may make no progress.
-	storeTimeout    = 10 * time.Second
+	storeTimeout = 10 * time.Second
+	// blockSyncTime is added for each block of a write to a directory, whose sync shows no progress.
+	blockSyncTime   = time.Second
 	storeRetryDelay = 250 * time.Millisecond
 	// errorLogInterval is the least time between two log lines about the store.
 	errorLogInterval = 10 * time.Second
 
+	dataDirectoryAdvice    = "give it a writable directory, or the empty value to keep results only in memory"
 	checkpointErrorMessage = "cannot move the logged results in --data-dir to objects"
 )
 
@@ -83,12 +87,17 @@ func (a *agent) openResultStores(ctx context.Context) (err error) {
 	if stores.imported, err = readImportedResults(config.ImportedResults); err != nil {
 		return fmt.Errorf("--import-results: %w", err)
 	}
+	if config.UsesDefaultDataDirectory {
+		if config.DataDirectory, err = statedirectory.Find("results"); err != nil {
+			return fmt.Errorf("--data-dir has no default (%w); %s", err, dataDirectoryAdvice)
+		}
+	}
 	a.host.LoadsMissingResults = config.DataDirectory != "" || stores.imported != nil
 	if config.DataDirectory == "" {
 		return nil
 	}
 	if err := a.openLocalStore(); err != nil {
-		return fmt.Errorf("--data-dir: %w", err)
+		return fmt.Errorf("--data-dir: %w; %s", err, dataDirectoryAdvice)
 	}
 	stores.isLoadingAll = true
 	a.host.SetResultStore(0, localLocation)
@@ -160,8 +169,11 @@ func (a *agent) startStoreOperationsLocked() {
 			break
 		}
 		ctx, store := stores.writeContext, a.getWriterLocked(result.Location)
-		isDirectory := a.getStoreLocked(result.Location).IsDirectory()
-		a.startOperationLocked(&stores.writeCount, func() { a.writeResult(ctx, store, result, isDirectory) })
+		timeout := storeTimeout
+		if a.getStoreLocked(result.Location).IsDirectory() {
+			timeout += blockSyncTime * time.Duration(len(result.Output.Blocks))
+		}
+		a.startOperationLocked(&stores.writeCount, func() { a.writeResult(ctx, store, result, timeout) })
 	}
 	for stores.removalCount < maxStoreOperations {
 		result, found := a.host.TakeRemoval()
@@ -206,14 +218,13 @@ func formatProblem(err error) string {
 	return message[:min(len(message), protocol.MaxProblemBytes)]
 }
 
-// writeResult repeats no stalled write to a directory: its sync shows no progress, and would continue anyway.
-func (a *agent) writeResult(parent context.Context, store resultWriter, result core.StoredResult, isDirectory bool) {
-	ctx, cancel := resultstore.WatchProgress(parent, storeTimeout, func(err error) bool {
-		if isDirectory {
-			a.recordWriteError(parent, err)
-		}
-		return !isDirectory
-	})
+func (a *agent) writeResult(
+	parent context.Context,
+	store resultWriter,
+	result core.StoredResult,
+	stallTimeout time.Duration,
+) {
+	ctx, cancel := resultstore.WatchProgress(parent, stallTimeout)
 	defer cancel()
 	err := store.Write(ctx, result.Name, result.Output)
 	if err != nil {
@@ -270,6 +281,31 @@ func (a *agent) recoverLogs() error {
 func (a *agent) runCheckpoints(ctx context.Context) {
 	for ; a.stores.log != nil && ctx.Err() == nil; wait.Sleep(ctx, resultstore.CheckpointInterval) {
 		a.recordStoreError(checkpointErrorMessage, a.stores.log.Checkpoint(ctx))
+	}
+}
+
+// closeStores follows the end of the stores' context. It reports false if a hung directory blocks an operation; the
+// next process recovers what that leaves.
+func (a *agent) closeStores() (isClosed bool) {
+	return a.runUntilTimeout(storeTimeout, func() {
+		a.stores.goroutines.Wait()
+		a.closeLog(a.stores.ctx)
+	})
+}
+
+// runUntilTimeout leaves operation running after timeout, because a system call on a hung mount cannot be cancelled.
+func (a *agent) runUntilTimeout(timeout time.Duration, operation func()) (isFinished bool) {
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		operation()
+	}()
+	select {
+	case <-finished:
+		return true
+	case <-time.After(timeout):
+		a.config.Logger.Error("--data-dir does not respond; continuing without it", "timeout", timeout.String())
+		return false
 	}
 }
 

@@ -15,8 +15,12 @@ import (
 	"github.com/floorguard/floorguard/internal/worker/core"
 )
 
-// cacheObjectBytes is the size from which saveCache begins another object.
-const cacheObjectBytes = 16 << 20
+const (
+	// cacheObjectBytes is the size from which saveCache begins another object.
+	cacheObjectBytes = 16 << 20
+	// cacheSaveTimeout bounds the time for which an exit waits for saveFetchedResults.
+	cacheSaveTimeout = 30 * time.Second
+)
 
 // savedCache keeps the fetched results through a graceful restart, for clients whose responses the network has lost.
 // An object has many results, because a cache can hold hundreds of thousands.

@@ -70,7 +70,8 @@ func (a *agent) shutDown(ctx context.Context) {
 // mustServeResultsLocked reports whether an exit now would put results within their retention out of reach.
 func (a *agent) mustServeResultsLocked() bool {
 	location := a.host.GetResultStore()
-	isReachableLater := location != "" && (location != localLocation || !a.isDrainedLocked())
+	isReachableLater := location != "" &&
+		(location != localLocation || !a.isDrainedLocked() && !a.config.UsesDefaultDataDirectory)
 	if isReachableLater && a.host.CountUnstoredResults() == 0 && (location == localLocation || !a.stores.isLoadingAll) {
 		return false
 	}

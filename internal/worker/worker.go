@@ -88,8 +88,9 @@ func Run(ctx context.Context, config Config) error {
 	}
 	start(func(ctx context.Context) { loop.Run(ctx, a.finishRound) })
 	start(a.runHeartbeats)
-	start(a.maintainStores)
-	start(a.runCheckpoints)
+	start(a.limitHeapGrowth)
+	a.stores.goroutines.Go(func() { a.maintainStores(serving) })
+	a.stores.goroutines.Go(func() { a.runCheckpoints(serving) })
 	start(func(ctx context.Context) {
 		a.endpoint.Serve(ctx, listener, transport.Server{Roles: []pki.Role{pki.RoleGateway, pki.RoleGuard},
 			HandleConn: a.serveConn})
@@ -118,14 +119,15 @@ func Run(ctx context.Context, config Config) error {
 	hasEpochEnded := a.endpoint.Lineage.HasEpochEnded()
 	stopServing()
 	err = group.Wait()
-	a.stores.goroutines.Wait()
-	a.closeLog(a.stores.ctx)
+	areStoresClosed := a.closeStores()
 	if hasEpochEnded && err == nil {
 		handover := a.leaveEpoch()
 		if err = handover; ctx.Err() == nil || handover.newEpoch.IsRestartRequired {
 			return err
 		}
 	}
-	a.saveFetchedResults(context.WithoutCancel(ctx))
+	if areStoresClosed {
+		a.runUntilTimeout(cacheSaveTimeout, func() { a.saveFetchedResults(context.WithoutCancel(ctx)) })
+	}
 	return err
 }

@@ -130,7 +130,7 @@ func (f *resultFetcher) handleStoreRead(read *StoreRead, output resultstore.Outp
 	fetch := &request.call.fetch.store
 	fetch.readID = 0
 	switch isAbsent := errors.Is(err, resultstore.ErrAbsent); {
-	case request.mayBeCredited(f.now):
+	case err == nil && request.mayBeCredited(f.now):
 		f.tickets.verifyStatus(request, protocol.ReadFailureNone)
 	case err == nil:
 		fetch.progressAt = f.uptime

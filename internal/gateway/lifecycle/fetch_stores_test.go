@@ -8,6 +8,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
+	"github.com/floorguard/floorguard/internal/storage/resultstore"
 )
 
 func TestSlowStoreReadHasNoTimeoutWhileItProgresses(t *testing.T) {
@@ -35,4 +36,23 @@ func TestTransferReturnsToTheStoreSoonIfItsWorkerHasStopped(t *testing.T) {
 	}
 	require.True(t, request.Delivery.HasOutput)
 	require.Equal(t, string(stored), string(h.stream))
+}
+
+func TestTransferWithADamagedBlockEndsAlthoughItsWorkerHasStopped(t *testing.T) {
+	h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
+	worker := *h.state.GetWorker(1)
+	worker.Liveness, worker.Health = catalog.Lost, protocol.WorkerStopping
+	h.publish(
+		catalog.Change{ResultStores: []catalog.ResultStore{{URL: "s3://results"}}, Workers: []catalog.Worker{worker}},
+	)
+	h.update(h.submit(request), unsettledOnWorker1)
+	h.answerStoreRead(t, newOutput(40*blockBytes), nil)
+	for request.phase == phaseFetching {
+		if len(h.storeReads) > 0 {
+			h.answerStoreRead(t, newOutput(40*blockBytes), resultstore.ErrDamaged)
+		} else {
+			h.runFor(time.Second)
+		}
+	}
+	require.Equal(t, protocol.ReadUnavailable, request.settlement.readFailure, "the fetch would start again")
 }

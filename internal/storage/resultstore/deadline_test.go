@@ -2,7 +2,9 @@ package resultstore
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -14,7 +16,7 @@ func TestEachOperationOnAHungDirectoryEndsAtItsDeadline(t *testing.T) {
 	store.mutex.Lock()
 	defer func() {
 		store.mutex.Unlock()
-		require.NoError(t, store.directoryOperations.Acquire(t.Context(), maxDirectoryOperations))
+		require.NoError(t, store.directoryOperations.permits.Acquire(t.Context(), maxDirectoryOperations))
 	}()
 	for name, operation := range map[string]func(context.Context) error{
 		"Prepare":       store.Prepare,
@@ -30,4 +32,31 @@ func TestEachOperationOnAHungDirectoryEndsAtItsDeadline(t *testing.T) {
 		require.ErrorIs(t, operation(ctx), context.DeadlineExceeded, name)
 		cancel()
 	}
+}
+
+func TestDirectoryWorksAgainAfterItsHungMountIsReplaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, hungMount := New(FormatDirectoryURL(t.TempDir()), "cluster"), make(chan struct{})
+		defer close(hungMount)
+		var blockedCount atomic.Int64
+		run := func(isHung bool) error {
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			defer cancel()
+			return runActionWithinDeadline(ctx, store, func() error {
+				if isHung {
+					blockedCount.Add(1)
+					<-hungMount
+				}
+				return nil
+			})
+		}
+		for start := time.Now(); time.Since(start) < 24*time.Hour; {
+			require.Error(t, run(true))
+		}
+		require.Less(t, blockedCount.Load(), int64(maxDirectoryOperations+1000))
+		time.Sleep(4 * time.Minute)
+		for range 2 * maxDirectoryOperations {
+			require.NoError(t, run(false))
+		}
+	})
 }

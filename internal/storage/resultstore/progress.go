@@ -12,19 +12,12 @@ import (
 
 type progressKey struct{}
 
-// WatchProgress returns the context for one operation of a Store. Each time the operation has transferred nothing for
-// timeout, it calls handleStall, and ends the context with the same error if that returns true.
-func WatchProgress(
-	parent context.Context,
-	timeout time.Duration,
-	handleStall func(error) (cancels bool),
-) (context.Context, context.CancelFunc) {
+// WatchProgress returns the context for one operation of a Store, which ends once that has transferred nothing for
+// timeout.
+func WatchProgress(parent context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(parent)
 	timer := time.AfterFunc(timeout, func() {
-		err := fmt.Errorf("the result store has transferred nothing for %s: %w", timeout, context.DeadlineExceeded)
-		if ctx.Err() == nil && handleStall(err) {
-			cancel(err)
-		}
+		cancel(fmt.Errorf("the result store has transferred nothing for %s: %w", timeout, context.DeadlineExceeded))
 	})
 	return context.WithValue(ctx, progressKey{}, func() { timer.Reset(timeout) }), func() {
 		cancel(nil)

@@ -66,7 +66,7 @@ func TestUploadReportsProgressAsTheServerReads(t *testing.T) {
 
 func TestWatchedContextEndsOnlyAfterAStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := WatchProgress(t.Context(), time.Second, func(error) bool { return true })
+		ctx, cancel := WatchProgress(t.Context(), time.Second)
 		defer cancel()
 		for range 100 {
 			time.Sleep(time.Second - time.Millisecond)

@@ -3,6 +3,7 @@
 package resultstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,6 +39,9 @@ const (
 	maxObjectBytes = 1<<30 + 1<<20
 	// MaxSweepInterval is the longest time between two calls of RemoveExpired by one node.
 	MaxSweepInterval = 10 * time.Minute
+	// maxRangeReadTime is the time after which Read returns the blocks that it has. A gateway discards those that arrive
+	// after protocol.DeliveryLease.
+	maxRangeReadTime = protocol.DeliveryLease / 3
 	// AllBlocks makes Read return the whole result.
 	AllBlocks = -1
 )
@@ -58,7 +62,7 @@ type Store struct {
 	preparedAt     atomic.Pointer[time.Time]
 	readProgress   atomic.Uint64
 	// directoryOperations counts those of runWithinDeadline.
-	directoryOperations *semaphore.Weighted
+	directoryOperations operationLimiter
 
 	mutex  sync.Mutex // protects bucket
 	bucket *blob.Bucket
@@ -76,7 +80,7 @@ func New(rawURL, owner string) *Store {
 		prefix = strings.TrimPrefix(path.Join(location.Path, prefix), "/") + "/"
 	}
 	return &Store{location: location, owner: owner, prefix: prefix,
-		directoryOperations: semaphore.NewWeighted(maxDirectoryOperations)}
+		directoryOperations: operationLimiter{permits: semaphore.NewWeighted(maxDirectoryOperations)}}
 }
 
 // FormatDirectoryURL returns the URL of the directory at absolutePath.
@@ -100,8 +104,12 @@ func (s *Store) openBucket(ctx context.Context) (*blob.Bucket, error) {
 	switch {
 	case s.bucket != nil:
 	case s.IsDirectory():
-		s.bucket, err = fileblob.OpenBucket(s.location.Path,
+		s.mutex.Unlock() // The call may never return from a hung mount.
+		opened, err := fileblob.OpenBucket(s.location.Path,
 			&fileblob.Options{DirFileMode: directoryMode, NoTempDir: true, Metadata: fileblob.MetadataDontWrite})
+		s.mutex.Lock()
+		s.bucket = cmp.Or(s.bucket, opened)
+		return opened, err
 	default:
 		s.bucket, err = openS3Bucket(ctx, s.location)
 	}
@@ -225,8 +233,14 @@ func (s *Store) readBlocks(ctx context.Context, name Name, firstIndex uint64, bl
 		s.readProgress.Add(1)
 		recordProgress(ctx)
 	}
-	if _, err := io.ReadFull(progressReader{reader, record}, stored); err != nil {
-		return Output{}, err
+	for start, end := time.Now(), 0; end < len(stored); {
+		byteCount, err := io.ReadFull(progressReader{reader, record}, stored[end:min(end+storedBlockBytes, len(stored))])
+		if err != nil {
+			return Output{}, err
+		}
+		if end += byteCount; blockCount != AllBlocks && time.Since(start) > maxRangeReadTime {
+			stored = stored[:end]
+		}
 	}
 	return decodeBlocks(stored, s.getChecksumKey(name), uint64(reader.Size()), firstIndex)
 }

@@ -82,7 +82,7 @@ func (h *Host) pushEvents(target attachment, stream *output, offset uint64, even
 func (h *Host) HandleRead(now protocol.Time, session *Session, read *protocol.Read) {
 	found := h.store.findForRead(now, session, read)
 	if found == nil && h.LoadsMissingResults && !read.IsOriginalWorker {
-		h.store.deferRead(session, read)
+		h.deferRead(now, session, read)
 	} else {
 		h.answerRead(session, read, found, false)
 	}

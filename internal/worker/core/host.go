@@ -165,5 +165,6 @@ func (h *Host) Advance(now protocol.Time) {
 		h.scheduleJobs(now, worker)
 	}
 	h.applyPendingStops(now)
+	h.answerOverdueLoads(now)
 	h.store.removeExpired(now, h.OldestResultWindow)
 }

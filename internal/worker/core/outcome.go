@@ -186,8 +186,8 @@ func (h *Host) refuseJob(now protocol.Time, job *Job) {
 	job.outcome = protocol.Outcome{Cause: protocol.CodeResultStorageFull, NeverStarted: true}
 	h.Counters.Outcomes[job.outcome.Cause]++
 	body := newErrorBody(job.outcome.Cause, "rate_limit_error", fmt.Sprintf(
-		"this tenant's %d bytes of unfetched results fill its share of the worker's --max-unfetched-bytes of %d; "+
-			"fetch them with GET /v1/requests/{request_id}, or retry when they expire",
+		"this tenant's %d bytes of unfetched results fill its share of what is free of the worker's "+
+			"--max-unfetched-bytes of %d; fetch them with GET /v1/requests/{request_id}, or retry later",
 		h.store.tenantBytes[job.Tenant], h.limits.MaxUnfetchedBytes))
 	h.publishState(now, job, protocol.JobFinished, body, nil)
 	h.recycleJob(job)

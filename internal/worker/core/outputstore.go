@@ -6,7 +6,6 @@ import (
 
 	"github.com/floorguard/floorguard/internal/base/prefetch"
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/storage/resultstore"
 	"github.com/floorguard/floorguard/internal/worker/resultcache"
 	"github.com/floorguard/floorguard/internal/worker/timerheap"
 )
@@ -22,13 +21,6 @@ const (
 	resumeTimeout = 3 * time.Second
 	// minExtensionInterval is the least time between two checks of an output whose retention is being extended.
 	minExtensionInterval = time.Second
-	// A tenant below these fractions of Limits.MaxUnfetchedBytes has room, whatever the other tenants use.
-	assuredMinimumDivisor    = 32
-	bestEffortMinimumDivisor = 1024
-	// awaitedMinimumDivisor sets the fraction that each tenant has in addition for the jobs of isAwaitedAssured.
-	awaitedMinimumDivisor = 64
-	// bestEffortLimitDivisor sets the fraction of Limits.MaxUnfetchedBytes that best-effort jobs may fill.
-	bestEffortLimitDivisor = 2
 	// overdueLimitDivisor sets the fraction of Limits.MaxUnfetchedBytes above which results past their retention go.
 	overdueLimitDivisor  = 16
 	maxPrefetchedOutputs = 16
@@ -39,6 +31,7 @@ const (
 // by refusing the jobs of tenants that use too much of it, and evicts no result within its retention.
 type outputStore struct {
 	persistence
+	loadTable
 	maxBytes int
 	// maxOverdueBytes is the usedBytes up to which results stay past their retention.
 	maxOverdueBytes int
@@ -52,9 +45,10 @@ type outputStore struct {
 	// usedBytes is the sum of tenantBytes, which count the outputs whose jobs have ended.
 	usedBytes   int
 	tenantBytes map[protocol.TenantID]int
-	// awaitedBytes is the part of tenantBytes that the jobs of isAwaitedAssured produced.
-	awaitedBytes map[protocol.TenantID]int
-	free         []*output
+	// awaitedBytes is the part of tenantBytes that the jobs of isAwaitedAssured produced, and awaitedTotalBytes its sum.
+	awaitedBytes      map[protocol.TenantID]int
+	awaitedTotalBytes int
+	free              []*output
 	// extension is the sum of the durations of Host.ExtendRetention.
 	extension time.Duration
 	// cached holds the last result of find that came from the cache.
@@ -69,7 +63,7 @@ func newOutputStore(limits Limits) outputStore {
 		maxOverdueBytes = 0
 	}
 	return outputStore{
-		persistence:        persistence{pendingReads: map[resultstore.Name][]pendingRead{}},
+		loadTable:          newLoadTable(),
 		maxOverdueBytes:    maxOverdueBytes,
 		maxBytes:           limits.MaxUnfetchedBytes,
 		restartedRetention: max(limits.ResultRetention, readTimeout),
@@ -78,29 +72,6 @@ func newOutputStore(limits Limits) outputStore {
 		tenantBytes:        map[protocol.TenantID]int{},
 		awaitedBytes:       map[protocol.TenantID]int{},
 	}
-}
-
-// hasRoom reports whether the tenant may start another job. Above its minimum, a tenant may use no more than
-// remains free, so it never takes the room of the others.
-func (s *outputStore) hasRoom(tenant protocol.TenantID, priority protocol.Priority) bool {
-	limit, minimum := s.maxBytes, s.maxBytes/assuredMinimumDivisor
-	if priority == protocol.PriorityBestEffort {
-		limit, minimum = s.maxBytes/bestEffortLimitDivisor, s.maxBytes/bestEffortMinimumDivisor
-	}
-	allowedBytes := max(minimum, limit-s.usedBytes)
-	return s.usedBytes <= allowedBytes || s.tenantBytes[tenant] <= allowedBytes
-}
-
-// isAwaitedAssured reports whether the job is in its tenant's floor, and its client will fetch the output at once.
-func isAwaitedAssured(dispatch *protocol.Dispatch) bool {
-	return dispatch.IsAwaited && dispatch.Assignment.Priority != protocol.PriorityBestEffort
-}
-
-// hasRoomForJob is hasRoom, except that a job of isAwaitedAssured is refused only if the results of such jobs
-// accumulate too.
-func (s *outputStore) hasRoomForJob(dispatch *protocol.Dispatch) bool {
-	return s.hasRoom(dispatch.Tenant, dispatch.Assignment.Priority) ||
-		isAwaitedAssured(dispatch) && s.awaitedBytes[dispatch.Tenant] <= s.maxBytes/awaitedMinimumDivisor
 }
 
 // add returns a new, empty output.
@@ -151,6 +122,7 @@ func (s *outputStore) charge(finished *output, byteCount int) {
 	s.tenantBytes[finished.Tenant] += byteCount
 	if finished.isAwaited {
 		s.awaitedBytes[finished.Tenant] += byteCount
+		s.awaitedTotalBytes += byteCount
 	}
 }
 
@@ -323,17 +295,6 @@ func (o *output) markInterruptedReaders() (hasMarked bool) {
 		}
 	}
 	return hasMarked
-}
-
-// ListFullTenants returns the tenants that have no room for a best-effort job, in ascending order.
-func (h *Host) ListFullTenants() (tenants []protocol.TenantID) {
-	for tenant := range h.store.tenantBytes {
-		if !h.store.hasRoom(tenant, protocol.PriorityBestEffort) {
-			tenants = append(tenants, tenant)
-		}
-	}
-	slices.Sort(tenants)
-	return tenants
 }
 
 func (s *outputStore) containsOutput(matches func(*output) bool) bool {

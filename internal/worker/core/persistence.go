@@ -42,16 +42,8 @@ type persistence struct {
 	// writes has the outputs with hasPendingWrite that the driver has not taken, and the keys of some that are gone.
 	writes   [priorityCount]writeQueue
 	removals []StoredResult
-	// loads has the names of pendingReads that the driver has not taken.
-	loads        []resultstore.Name
-	pendingReads map[resultstore.Name][]pendingRead
 	// unstoredCount counts the outputs with hasPendingWrite.
 	unstoredCount int
-}
-
-type pendingRead struct {
-	session *Session
-	read    protocol.Read
 }
 
 func getKey(name resultstore.Name) resultcache.Key {
@@ -228,33 +220,6 @@ func (h *Host) TakeRemoval() (StoredResult, bool) {
 
 // HasQueuedRemoval reports whether TakeRemoval may return an object.
 func (h *Host) HasQueuedRemoval() bool { return len(h.store.removals) > 0 }
-
-// deferRead makes a Read of a missing result wait for FinishLoad.
-func (s *outputStore) deferRead(session *Session, read *protocol.Read) {
-	name := resultstore.Name{Window: read.Window, Tenant: read.Tenant, Shard: read.Shard, Ticket: read.Ticket}
-	if len(s.pendingReads[name]) == 0 {
-		s.loads = append(s.loads, name)
-	}
-	s.pendingReads[name] = append(s.pendingReads[name], pendingRead{session, *read})
-}
-
-// TakeLoad returns the next Read of a result that an earlier process may have stored. FinishLoad must follow.
-func (h *Host) TakeLoad() (resultstore.Name, protocol.Read, bool) {
-	name, found := takeFirst(&h.store.loads)
-	if !found {
-		return name, protocol.Read{}, false
-	}
-	return name, h.store.pendingReads[name][0].read, true
-}
-
-// FinishLoad answers the Reads of name, after RestoreResult if it was found. hasFailed says that it may still exist.
-func (h *Host) FinishLoad(now protocol.Time, name resultstore.Name, hasFailed bool) {
-	reads := h.store.pendingReads[name]
-	delete(h.store.pendingReads, name)
-	for _, pending := range reads {
-		h.answerRead(pending.session, &pending.read, h.store.findForRead(now, pending.session, &pending.read), hasFailed)
-	}
-}
 
 // RestoreResult adds an unfetched result of an earlier process, whose retention restarts. A result with the same key
 // is replaced only if its Window is earlier: a restore has then lost its ticket.

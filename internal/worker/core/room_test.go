@@ -1,0 +1,31 @@
+package core_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/worker/core"
+)
+
+func TestUnfetchedResultsOfAllTenantsStayWithinTheBound(t *testing.T) {
+	const tenantCount, resultBytes = 4000, 16 << 10
+	limits := core.NewDefaultLimits()
+	limits.MaxUnfetchedBytes = 16 << 20
+	f, id, body := newFixture(limits, 1, 0), uint64(0), make([]byte, resultBytes)
+	for _, priority := range []protocol.Priority{protocol.PriorityBestEffort, protocol.PriorityConforming} {
+		for _, isAwaited := range []bool{false, true} {
+			for index := range 2 * tenantCount {
+				id++
+				result := f.runJob(id, body, withPriority(priority), func(d *protocol.Dispatch) {
+					d.Tenant, d.IsAwaited = protocol.TenantID(id-uint64(index%2)), isAwaited
+				})
+				if index == 0 {
+					require.True(t, result.Outcome.Billed, "the less important jobs have left no room")
+				}
+			}
+			require.LessOrEqual(t, f.host.GetUnfetchedBytes(), limits.MaxUnfetchedBytes+2*resultBytes)
+		}
+	}
+}
