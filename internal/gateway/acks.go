@@ -22,7 +22,19 @@ type unwrittenList struct {
 	responses    []unwrittenResponse
 	checkedCount int
 	nextScan     time.Duration
+
+	ids []unsentID
+	// unconfirmed has the HTTP/2 exchanges that wait for their connections' input.
+	unconfirmed []*exchange
 }
+
+var writeResults = [...]lifecycle.WriteResult{
+	httpserver.WriteComplete: lifecycle.WroteAll,
+	httpserver.WriteFailed:   lifecycle.WrotePart,
+	httpserver.WriteUnsent:   lifecycle.WroteNothing,
+}
+
+func (l *unwrittenList) hasTrackedWrites() bool { return len(l.responses)+len(l.ids) > 0 }
 
 func (l *unwrittenList) hasPendingWrite() bool {
 	return slices.ContainsFunc(l.responses, func(response unwrittenResponse) bool {
@@ -39,6 +51,7 @@ func (g *gateway) deferAck(x *exchange) {
 
 // acknowledgeWrites queues the Acks of the responses whose writes have ended. The caller holds the mutex.
 func (g *gateway) acknowledgeWrites(now time.Duration) {
+	g.startAcceptedJobs(now)
 	list := &g.unwritten
 	if now >= list.nextScan {
 		list.checkedCount, list.nextScan = 0, now+ackScanInterval
@@ -46,7 +59,7 @@ func (g *gateway) acknowledgeWrites(now time.Duration) {
 	list.checkedCount += len(slices.DeleteFunc(list.responses[list.checkedCount:], func(response unwrittenResponse) bool {
 		state := response.tracker.GetState()
 		if state != httpserver.WritePending {
-			g.machine.Workers.QueueDeferredAck(response.ack, state == httpserver.WriteComplete)
+			g.machine.Workers.QueueDeferredAck(response.ack, writeResults[state])
 		}
 		return state != httpserver.WritePending
 	}))

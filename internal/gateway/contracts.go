@@ -76,14 +76,14 @@ func (x *exchange) addFloorHeaders(headers *headerBlock) {
 	remaining := max(status.FloorRemaining, 0)
 	if !contract.IsTokenFloor() {
 		headers.addInteger("x-ratelimit-limit-requests", int64(contract.FloorRPS), "")
-		if !status.Replayed { // A former shard of the tenant may answer a replay, without the window's counts.
+		if x.HasFloorRemaining {
 			headers.addInteger("x-ratelimit-remaining-requests", remaining, "")
 		}
 		headers.addInteger("x-ratelimit-reset-requests", x.getTimeToNextWindow().Milliseconds(), "ms")
 		return
 	}
 	headers.addInteger("x-ratelimit-limit-tokens", int64(contract.BurstTokens), "")
-	if status.Decision != 0 && !status.Replayed { // Only the leader knows the balance.
+	if x.HasFloorRemaining {
 		headers.addInteger("x-ratelimit-remaining-tokens", remaining, "")
 		headers.addInteger("x-ratelimit-reset-tokens", x.getTimeToBalance(int64(contract.BurstTokens)).Milliseconds(), "ms")
 	}

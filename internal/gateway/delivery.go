@@ -45,7 +45,7 @@ func (g *gateway) GetOutputRoom(request *lifecycle.Request) int {
 	switch tenantBytes := g.getOutputPressure(x.account); {
 	case x.conn == nil || tenantBytes >= pauseOutputAtBytes:
 		return 0
-	case g.machine.MayHaveUnreadDisconnect(request) && !x.conn.ConfirmClient():
+	case x.isUnconfirmed && !x.confirmClient():
 		return 0
 	case tenantBytes >= smallChunkThresholdBytes:
 		return smallChunkBytes - x.conn.GetUnsentBytes()
@@ -54,12 +54,6 @@ func (g *gateway) GetOutputRoom(request *lifecycle.Request) int {
 	default:
 		return maxClientUnsentBytes - x.conn.GetUnsentBytes()
 	}
-}
-
-// ConfirmClient implements lifecycle.Output.
-func (g *gateway) ConfirmClient(request *lifecycle.Request) bool {
-	conn := request.Attachment.(*exchange).conn
-	return conn != nil && conn.ConfirmClient()
 }
 
 // GetMaxChunkBytes implements lifecycle.Output.

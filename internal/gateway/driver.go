@@ -36,6 +36,7 @@ func (g *gateway) finishRound() time.Duration {
 	now := g.lock()
 	g.machine.Workers.SetStreamGap(g.loop.GetStreamGap())
 	g.machine.SetFlushInterval(g.loop.ScaleInterval(g.config.FlushInterval))
+	g.repeatConfirmations(now)
 	next := g.machine.Advance(now)
 	g.sendKeepalives(now)
 	g.dirty, g.flushing = g.flushing, g.dirty
@@ -44,7 +45,7 @@ func (g *gateway) finishRound() time.Duration {
 	for _, peer := range list.peers {
 		peer.isDirty = false
 	}
-	hasUnwrittenResponses, hasQueuedTokens := len(g.unwritten.responses) > 0, !g.writes.isEmpty()
+	hasUnwrittenResponses, hasQueuedTokens := g.unwritten.hasTrackedWrites(), !g.writes.isEmpty()
 	g.mutex.Unlock()
 
 	eventloop.RunBatch(len(list.peers)+len(list.clients), list.flushConnection)

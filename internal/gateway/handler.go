@@ -36,6 +36,7 @@ type exchange struct {
 	lifecycle.Request
 	charge
 	streamTail
+	clientCheck
 	// conn is nil once the response is complete or the client has left.
 	conn httpserver.Exchange
 	view *view
@@ -291,7 +292,7 @@ func (x *exchange) serveInference() *apiError {
 	if failure := x.readRequestID(); failure != nil {
 		return failure
 	}
-	if x.view.catalog.GetTenant(x.Attempt.Tenant).Suspended {
+	if x.view.catalog.GetTenant(x.Attempt.Tenant).Suspended && x.Attempt.GeneratedID { // A key may have a result.
 		return x.refuseUnknownName(errTenantSuspended)
 	}
 	if encoding := header.ContentEncoding(); len(encoding) > 0 && string(encoding) != "identity" {
@@ -362,8 +363,11 @@ func (x *exchange) parseBody() *apiError {
 			"stream",
 			"a stream needs HTTP/1.1 or later: over HTTP/1.0 a truncated stream looks complete",
 		)
-	case !x.ResolveModel(x.view.catalog, summary.model):
+	case x.ResolveModel(x.view.catalog, summary.model):
+	case x.Attempt.GeneratedID || !lifecycle.IsCatalogFresh(x.view.catalog, x.gateway.getClusterTime()):
 		return x.refuseUnknownName(newModelNotFound(summary.model))
+	default: // The key may have a result from before the model's removal.
+		x.Refusal, x.ModelName = lifecycle.EndModelNotFound, fmt.Sprintf("%.*s", maxQuotedRunes, summary.model)
 	}
 	x.Attempt.Stream = summary.stream
 	x.Attempt.Size = summary.size

@@ -203,9 +203,14 @@ func (g *gateway) Admit(request *lifecycle.Request) {
 		return
 	}
 	x.conn.SetInFloor(x.Status.Class == protocol.Assured)
-	if !x.Async {
-		return
+	if x.Async && x.Attempt.GeneratedID {
+		g.sendGeneratedID(x)
+	} else if x.Async {
+		g.writeAccepted(x)
 	}
+}
+
+func (g *gateway) writeAccepted(x *exchange) {
 	g.markClientDirty(x.conn)
 	headers := &g.scratch.headers
 	x.startHeaders(headers, "application/json")

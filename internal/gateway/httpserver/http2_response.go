@@ -217,6 +217,7 @@ func (s *stream) writeFrameLocked(data []byte, totalBytes int) int {
 	h.sendWindow -= int64(length)
 	h.controlCredits += controlCreditsPerUse
 	s.recordDataFrameLocked()
+	s.startTrackedBodyLocked()
 	s.recordProgressLocked(int64(length))
 	isLast := s.isOutputEnded && length == totalBytes
 	var flags http2.Flags

@@ -133,6 +133,7 @@ func (c *Conn) flushLocked() {
 	}
 	c.output = nil
 	c.updateMarksLocked()
+	c.dropOutputIfClientLeftLocked()
 	err := c.writeOutput(*output)
 	c.updateTrackersLocked(err)
 	if err != nil ||

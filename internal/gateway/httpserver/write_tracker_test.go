@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"io"
+	"net"
 	"net/http"
 	"testing"
 	"time"
@@ -64,4 +65,31 @@ func TestHTTP2WriteIsCompleteOnlyAfterItsLastFrame(t *testing.T) {
 		isLast = frame.Header().StreamID == id && frame.Header().Flags.Has(http2.FlagDataEndStream)
 	}
 	requireWriteEnd(t, tracker, WriteComplete)
+}
+
+func TestTrackedResponseIsNotWrittenToAClientThatHasLeft(t *testing.T) {
+	f, exchanges := startTrackingServer(t)
+	c := f.connect(formatPost("/hold", "", ""))
+	exchange := <-exchanges
+	tracker := exchange.TrackWrite()
+	exchange.GetConn().mutex.Lock() // The server cannot act on the FIN.
+	require.NoError(t, c.Conn.(*net.TCPConn).CloseWrite())
+	require.Eventually(t, func() bool { return !exchange.ConfirmClient() }, 10*time.Second, time.Millisecond)
+	*exchange.GetConn().appendHeadLocked(http.StatusOK, nil) = []byte("response")
+	exchange.GetConn().endLocked()
+	exchange.GetConn().flushLocked()
+	exchange.GetConn().mutex.Unlock()
+	require.Equal(t, WriteUnsent, tracker.GetState())
+	received, _ := io.ReadAll(c.reader)
+	require.Empty(t, received)
+}
+
+func TestHTTP2ResponseWithoutADataFrameIsUnsent(t *testing.T) {
+	f, exchanges := startTrackingServer(t)
+	c := f.connectHTTP2()
+	require.NoError(t, c.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0}))
+	id := c.sendHeader("/hold", true)
+	tracker := writeTrackedResponse(t, <-exchanges)
+	require.NoError(t, c.WriteRSTStream(id, http2.ErrCodeCancel))
+	requireWriteEnd(t, tracker, WriteUnsent)
 }

@@ -93,6 +93,10 @@ func (a *admission) classify(request *Request) (isShed bool) {
 		return !a.queryQuota.addQuery(request)
 	}
 	attempt := &request.Attempt
+	if request.Refusal != EndAnswered { // Without a model, the leader can only replay it.
+		attempt.Model, attempt.Adapter = 0, 0
+		return !request.owner.attempts.startKeyLookup(request)
+	}
 	window := attempt.Arrival.Window()
 	if contract := a.catalog.Plans.FindPlan(window).FindContract(attempt.Tenant, attempt.Model); contract != nil {
 		request.setContract(contract)
@@ -115,6 +119,8 @@ func (a *admission) classifyBestEffort(request *Request) (isShed bool) {
 		return false
 	}
 	attempts := &request.owner.attempts
+	request.HasFloorRemaining = request.Contract != nil && !request.Contract.IsTokenFloor() &&
+		a.isFloorFull(request.getPoolKey(), request.Attempt.Arrival.Window())
 	if !a.limitHints.isRateLimited(request, a.now) {
 		request.Status.ShedFor = shedFor
 		if shedFor == 0 && !request.OverBudget &&

@@ -32,7 +32,11 @@ type attemptQueue struct {
 type queueEntry struct {
 	share  *quotaShare // nil unless the request counts in a quota
 	lookup lookupState
+	// isRepeated says that the attempt was sent more than once.
+	isRepeated bool
 }
+
+func (r *Request) isAttemptRepeated() bool { return r.admission.queue.isRepeated }
 
 func (e *queueEntry) isInQuota() bool { return e.share != nil }
 
@@ -172,7 +176,7 @@ func (q *attemptQueue) addListToBatch(batch *protocol.ShardRequest, list *[]*Req
 			batch.Queries = append(batch.Queries, newQuery(request))
 		default:
 			batch.Attempts = append(batch.Attempts, request.Attempt)
-			request.Attempt.Resent = true
+			request.admission.queue.isRepeated, request.Attempt.Resent = request.Attempt.Resent, true
 			request.Timing.recordAttemptSent(q.now)
 		}
 	}

@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -112,7 +113,7 @@ func (q *attemptQueue) handleKeyLookup(request *Request, update *protocol.Update
 		restateRequest(request)
 		return
 	}
-	q.tickets.finishRequest(request, EndShed)
+	q.tickets.finishRequest(request, cmp.Or(request.Refusal, EndShed))
 }
 
 var queryKinds = [...]protocol.QueryKind{
@@ -130,5 +131,6 @@ func newQuery(request *Request) protocol.Query {
 		Key:            request.getKey(),
 		EmbeddedWindow: requestid.GetAttemptWindow(&request.Attempt),
 		OwnerSequence:  request.Attempt.Redirect.Sequence,
+		IsStatusOnly:   request.Async || request.Kind == KindExecute,
 	}
 }

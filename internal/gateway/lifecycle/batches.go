@@ -23,12 +23,14 @@ type sentBatchRecord struct {
 	load               batchLoad
 }
 
-func (b *sentBatches) add(e *environment, batch *protocol.ShardRequest, used creditUse, load batchLoad) {
+func (b *sentBatches) add(e *environment, batch *protocol.ShardRequest, settlementCount int, used creditUse,
+	load batchLoad,
+) {
 	b.unacknowledged = append(b.unacknowledged, sentBatchRecord{
 		load:            load,
 		sentAt:          e.now,
 		sentUptime:      e.uptime,
-		settlementCount: len(batch.Delivered) + len(batch.Undelivered),
+		settlementCount: settlementCount,
 		used:            used,
 		hasRequests:     len(batch.Attempts)+len(batch.Reports)+len(batch.Queries) > 0,
 	})

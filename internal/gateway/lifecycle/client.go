@@ -9,6 +9,7 @@ type clientState struct {
 	// stop is the reason of the cancelling Release, or StopNone.
 	stop                    protocol.StopReason
 	hasLeft, hasBeenEvicted bool
+	isDispatchDeferred      bool // see Request.DeferDispatch
 }
 
 func (c *clientState) isAbandoned() bool { return c.hasLeft }
@@ -29,6 +30,14 @@ func (c *clientState) interrupt() { c.stop = protocol.StopGatewayLost }
 
 // isInterrupted reports whether the gateway is stopping the job of a client that still waits.
 func (c *clientState) isInterrupted() bool { return c.stop == protocol.StopGatewayLost && !c.hasLeft }
+
+// DeferDispatch is for an Output.Admit whose client may not get the ticket. The job does not start before
+// Machine.ResumeDispatch, so Machine.Abandon can cancel it unbilled.
+func (r *Request) DeferDispatch() { r.client.isDispatchDeferred = true }
+
+func (c *clientState) endDeferral() { c.isDispatchDeferred = false }
+
+func (c *clientState) allowsDispatch() bool { return !c.isStopped() && !c.isDispatchDeferred }
 
 // recordDeparture takes Machine.Abandon or Machine.Evict, and decides whether that cancels the ticket.
 func (r *Request) recordDeparture(now protocol.Time, isEvicted bool) {

@@ -152,7 +152,8 @@ func (r *countReporter) expireUncounted() {
 
 // countRequest counts a request that ends for reason, unless the log tells all about it.
 func (r *countReporter) countRequest(request *Request, reason EndReason) {
-	if request.Kind == KindExecute && request.phase <= phaseUndecided && (reason == EndShed || reason == EndUnavailable) {
+	if request.Kind == KindExecute && request.phase <= phaseUndecided && (reason == EndShed || reason == EndUnavailable) &&
+		request.Refusal == EndAnswered {
 		r.countUndecided(request, reason)
 	} else if request.Delivery.HasOutput || request.phase >= phaseHolding {
 		r.countLateResponse(request)

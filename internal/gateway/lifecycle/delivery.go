@@ -77,7 +77,7 @@ func (o *outputReader) deliverChunk(request *Request, chunk *protocol.Chunk) {
 	d, end := &request.Delivery, chunk.Offset+uint64(len(chunk.Data))
 	d.OutputBytes = max(d.OutputBytes, end+chunk.RemainingBytes)
 	if request.client.isAbandoned() || chunk.Offset > d.StreamedBytes || end <= d.StreamedBytes ||
-		o.output.GetOutputRoom(request) <= 0 {
+		o.output.GetOutputRoom(request) <= 0 || o.needsClientBeforeChunk(request) && !o.output.ConfirmClient(request) {
 		return
 	}
 	if maxBytes := o.output.GetMaxChunkBytes(request); maxBytes != 0 && end-d.StreamedBytes > uint64(maxBytes) {
@@ -92,6 +92,12 @@ func (o *outputReader) deliverChunk(request *Request, chunk *protocol.Chunk) {
 		}
 		acknowledgeContent(request)
 	}
+}
+
+// needsClientBeforeChunk reports whether the next chunk is the first, and must not go to a client that has left unseen.
+// A stream can retract its content instead, so it waits only after a pause of this process.
+func (o *outputReader) needsClientBeforeChunk(request *Request) bool {
+	return request.Delivery.StreamedBytes == 0 && (!request.Attempt.Stream || request.ReceivedAt < o.lastPause.last)
 }
 
 // deliverBlocks passes on as much of output, which begins at offset, as the client has room for.

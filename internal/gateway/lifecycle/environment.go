@@ -68,12 +68,6 @@ func (e *environment) findShard(id protocol.TenantID) *shardState {
 	return nil
 }
 
-// MayHaveUnreadDisconnect reports whether the request is keyless, has had no output, and was open during a pause of
-// this process. Output to a client that left meanwhile would be billed.
-func (e *environment) MayHaveUnreadDisconnect(request *Request) bool {
-	return request.ReceivedAt < e.lastPause.last && request.isKeyless() && request.Delivery.StreamedBytes == 0
-}
-
 // ListStreams yields the admitted streams whose clients are connected, and which arrived at least minAge ago.
 // Its cost does not depend on the count of younger requests.
 func (e *environment) ListStreams(minAge time.Duration) iter.Seq[*Request] {

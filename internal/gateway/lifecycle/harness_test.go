@@ -346,7 +346,7 @@ func (h *harness) SendToGuard(guard *Guard, frame protocol.Frame, message codec.
 	}
 	batch := sentBatch{guard: guard}
 	if frame == protocol.FrameShardRequest {
-		require.NoError(h.t, codec.Decode(codec.Append(nil, message), &batch.ShardRequest))
+		require.NoError(h.t, codec.Decode(codec.AppendVersion(nil, codec.NewestClusterVersion, message), &batch.ShardRequest))
 		require.LessOrEqual(
 			h.t,
 			len(batch.Watches)+len(batch.Reports)+len(batch.Releases)+len(batch.Attempts)+len(batch.Queries),

@@ -45,10 +45,11 @@ func ensureWatched(request *Request) {
 	}
 	request.hold.statedGeneration = s.getGeneration()
 	s.queueWatch(protocol.Watch{
-		Handle:     request.Attempt.Handle,
-		Ticket:     request.Status.Decision,
-		Assignment: request.call.getAssignment(),
-		Key:        key,
+		Handle:      request.Attempt.Handle,
+		Ticket:      request.Status.Decision,
+		Assignment:  request.call.getAssignment(),
+		Key:         key,
+		IsUnawaited: isDetached(request),
 	})
 }
 

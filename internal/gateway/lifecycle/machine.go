@@ -66,7 +66,7 @@ func (m *Machine) GetStatistics() Statistics {
 // backlog of a paused gateway uses neither the present floor nor the present token bucket.
 func (m *Machine) Submit(now time.Duration, request *Request) {
 	m.setTime(now)
-	request.ReceivedAt, request.Attempt.Arrival = now, m.getClusterTime()
+	request.ReceivedAt, request.Attempt.Arrival, request.Attempt.IsStatusOnly = now, m.getClusterTime(), request.Async
 	s := m.findShard(request.Attempt.Tenant)
 	if s == nil || request.Attempt.Arrival == 0 || m.refusesRequests {
 		if request.Kind == KindExecute {
@@ -93,6 +93,23 @@ func (m *Machine) Abandon(now time.Duration, request *Request) {
 func (m *Machine) Evict(now time.Duration, request *Request) {
 	m.setTime(now)
 	m.tickets.detachClient(request, true)
+}
+
+// ResumeDispatch ends Request.DeferDispatch.
+func (m *Machine) ResumeDispatch(now time.Duration, request *Request) {
+	m.setTime(now)
+	request.client.endDeferral()
+	if request.phase == phaseHolding {
+		m.Workers.setAssignment(request, request.call.getAssignment())
+	}
+}
+
+// RepeatConfirmation continues a request for which Output.ConfirmClient has returned false, before the next tick does.
+func (m *Machine) RepeatConfirmation(now time.Duration, request *Request) {
+	m.setTime(now)
+	if request.phase == phaseConfirmingClient {
+		m.tickets.finishRequest(request, EndAnswered)
+	}
 }
 
 // HandleReply takes a shard leader's batch, from any guard.

@@ -26,5 +26,6 @@ func TestAccessThatAStaleCatalogGrantsIsCheckedAgain(t *testing.T) {
 	}})
 	h.runFor(200 * time.Millisecond)
 	require.Equal(t, phaseUndecided, allowed.phase)
+	h.update(denied, protocol.Update{State: protocol.StateNotFound})
 	require.Equal(t, EndModelNotFound, denied.EndReason)
 }

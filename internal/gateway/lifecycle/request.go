@@ -55,7 +55,7 @@ const (
 type Request struct {
 	Kind Kind
 	// Attempt needs Tenant and Key, and RequestID except for KindUsage; for
-	// KindExecute, everything except Handle, Arrival and Resent.
+	// KindExecute, everything except Handle, Arrival, IsStatusOnly and Resent.
 	Attempt  protocol.Attempt
 	Endpoint protocol.Endpoint
 	Trace    protocol.TraceContext
@@ -64,6 +64,8 @@ type Request struct {
 	ModelName string
 	// Async marks a request whose client needs the ticket but not the output.
 	Async bool
+	// Refusal, unless EndAnswered, ends the request unless it repeats a ticket: EndModelNotFound or EndSuspended.
+	Refusal EndReason
 	// OverBudget marks a request for which the best-effort memory pool has no room.
 	OverBudget bool
 	// InputAge is how long the request waited in its socket before Submit, and
@@ -83,6 +85,8 @@ type Request struct {
 	Shard     protocol.ShardID
 	// Status is the latest committed state. Its Decision is 0 until there is one.
 	Status protocol.Update
+	// HasFloorRemaining says that Status.FloorRemaining is known.
+	HasFloorRemaining bool
 	// Contract is that of the request's tenant and model in its window, or nil.
 	Contract *catalog.Contract
 	Delivery Delivery

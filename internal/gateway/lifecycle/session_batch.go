@@ -106,7 +106,8 @@ func (s *session) sendBatch() {
 	s.output.SendToGuard(shard.route.getGuard(), protocol.FrameShardRequest, batch)
 	s.sentCount, s.lastSentAt = s.sentCount+1, s.now
 	shard.attempts.useCredit(used)
-	shard.batches.add(s.environment, batch, used, shard.congestion.addBatch(len(batch.Attempts)))
+	shard.batches.add(s.environment, batch, shard.settlements.getLastBatchCount(), used,
+		shard.congestion.addBatch(len(batch.Attempts)))
 	s.statistics.Batches++
 }
 

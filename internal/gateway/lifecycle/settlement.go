@@ -16,6 +16,7 @@ const (
 	settlementNone        settlement = iota
 	settlementDelivered              // see protocol.ShardRequest.Delivered
 	settlementUndelivered            // see protocol.ShardRequest.Undelivered
+	settlementUnavailable            // a protocol.Watch with ReadUnavailable, whose answer no request waits for
 )
 
 // settlementQueue has a session's settlements until they are committed. Only then may a worker release their
@@ -25,8 +26,8 @@ type settlementQueue struct {
 	workers *WorkerClient
 
 	acks []DeferredAck
-	// sentCount of them are in the unacknowledged batches of this generation.
-	sentCount int
+	// sentCount of them are in the unacknowledged batches of this generation, and lastBatchCount in the latest batch.
+	sentCount, lastBatchCount int
 	// isDue makes the next tick send a batch. Otherwise the settlements wait for one, at most for a heartbeat.
 	isDue bool
 	// barrier is the latest protocol.ShardReply.Barrier of this generation, and echoedBarrier the latest in a batch.
@@ -49,6 +50,8 @@ type settlementState struct {
 	// readFailure is what phaseVerifying reports. verifyAt, unless 0, is when it repeats that.
 	readFailure protocol.ReadFailure
 	verifyAt    time.Duration
+	// hasUnloggedFailure says that the request got no result, and that no leader has answered its report of that.
+	hasUnloggedFailure bool
 	// lastLink is the latest link that carried a call.
 	lastLink *Link
 	// isAckDeferred says that DeferAck has taken the request's last Ack.
@@ -67,6 +70,7 @@ func (r *Request) setSettlementState(update *protocol.Update) {
 	r.settlement.leaseStart = r.owner.settlements.leaseStart
 }
 
+// getSettlement states what a finished request has written. The leader credits a keyless ticket without a statement.
 func (r *Request) getSettlement() settlement {
 	switch {
 	case !r.Status.IsUnsettled || r.Async:
@@ -77,6 +81,8 @@ func (r *Request) getSettlement() settlement {
 		return settlementDelivered
 	case r.client.isAbandoned() && r.isKeyless() && !r.client.isEvicted():
 		return settlementUndelivered
+	case r.settlement.hasUnloggedFailure:
+		return settlementUnavailable
 	default:
 		return settlementNone
 	}
@@ -87,6 +93,14 @@ func (r *Request) mayBeCredited(now time.Duration) bool {
 	q, leaseStart := &r.owner.settlements, r.settlement.leaseStart
 	return r.Status.IsUnsettled && !r.Async && (now-leaseStart > protocol.DeliveryLease ||
 		now-q.leaseStart > protocol.SessionLease || leaseStart < q.unbrokenLeaseStart)
+}
+
+// getUnbrokenLeaseTime returns for how long a leader has acknowledged the shard's batches without a gap.
+func (q *settlementQueue) getUnbrokenLeaseTime() time.Duration {
+	if q.now-q.leaseStart > protocol.SessionLease {
+		return 0
+	}
+	return q.now - q.unbrokenLeaseStart
 }
 
 // addFinishedRequest follows Output.Finish.
@@ -122,6 +136,8 @@ func (q *settlementQueue) hasUncommitted() bool { return len(q.acks) > 0 }
 func (q *settlementQueue) hasWork() bool {
 	return q.hasUncommitted() || q.isEchoDue() || len(q.writing) > len(q.freeWriteIndexes)
 }
+
+func (q *settlementQueue) getLastBatchCount() int { return q.lastBatchCount }
 
 func (q *settlementQueue) isBatchDue() bool { return q.isDue }
 
@@ -176,18 +192,22 @@ func (q *settlementQueue) echoBarrier(batch *protocol.ShardRequest, room *int, r
 	batch.Barrier = q.echoedBarrier
 }
 
-// addToBatch moves up to *room unsent settlements to batch.
+// addToBatch moves up to *room unsent settlements to batch, which must already have its Watches.
 func (q *settlementQueue) addToBatch(batch *protocol.ShardRequest, room *int) {
 	count := min(len(q.acks)-q.sentCount, *room)
 	batch.Delivered, batch.Undelivered = batch.Delivered[:0], batch.Undelivered[:0]
+	batch.Watches = slices.Clip(batch.Watches) // The unsent ones follow them in memory.
 	for index := range count {
-		if next := &q.acks[q.sentCount+index]; next.settlement == settlementDelivered {
+		switch next := &q.acks[q.sentCount+index]; next.settlement {
+		case settlementDelivered:
 			batch.Delivered = append(batch.Delivered, next.ack.Ticket)
-		} else {
+		case settlementUndelivered:
 			batch.Undelivered = append(batch.Undelivered, next.ack.Ticket)
+		default:
+			batch.Watches = append(batch.Watches, *next.failureReport)
 		}
 	}
-	*room -= count
+	*room, q.lastBatchCount = *room-count, count
 	q.sentCount += count
 	q.isDue = q.sentCount < len(q.acks)
 }

@@ -10,8 +10,21 @@ type DeferredAck struct {
 	queue       *settlementQueue
 	settlement  settlement
 	isKeyless   bool
-	writeIndex  int // in settlementQueue.writing
+	// hasEarlierOutput says that a part of the output was written before Output.Finish.
+	hasEarlierOutput bool
+	writeIndex       int             // in settlementQueue.writing
+	failureReport    *protocol.Watch // with settlementUnavailable
 }
+
+// WriteResult says how much of the output of an Output.Finish reached the client's connection.
+type WriteResult uint8
+
+// The results.
+const (
+	WroteAll WriteResult = iota
+	WrotePart
+	WroteNothing
+)
 
 // describe sets a zero d to the last Ack of a finished request.
 func (d *DeferredAck) describe(r *Request) {
@@ -24,6 +37,10 @@ func (d *DeferredAck) describe(r *Request) {
 	}
 	d.link, d.outputBytes = r.settlement.lastLink, r.Delivery.OutputBytes+uint64(len(r.Delivery.Response))
 	d.queue, d.settlement, d.isKeyless = &r.owner.settlements, r.getSettlement(), r.isKeyless()
+	d.hasEarlierOutput = r.Delivery.StreamedBytes > 0
+	if d.settlement == settlementUnavailable {
+		d.failureReport = new(newVerification(r, protocol.ReadUnavailable))
+	}
 }
 
 // DeferAck is for an Output.Finish that only buffers the response. If isDeferred, the worker keeps
@@ -37,13 +54,20 @@ func (r *Request) DeferAck() (deferred DeferredAck, isDeferred bool) {
 	return deferred, r.settlement.isAckDeferred
 }
 
-// QueueDeferredAck takes the result of DeferAck. The worker releases the output only if all of it isWritten. The
-// ticket is settled either way, because a client that stops reading may have all but the last byte.
-func (w *WorkerClient) QueueDeferredAck(deferred DeferredAck, isWritten bool) {
-	deferred.ack.IsFetched, deferred.ack.IsCommitted = isWritten, !isWritten
+// QueueDeferredAck takes the result of DeferAck. The worker releases the output only if all of it was written. Any part
+// settles the ticket, because a client that stops reading may have all but the last byte.
+func (w *WorkerClient) QueueDeferredAck(deferred DeferredAck, result WriteResult) {
 	if deferred.settlement != settlementNone {
 		deferred.queue.endWrite(&deferred)
 	}
+	isReleased := result == WroteAll
+	if result == WroteNothing && !deferred.hasEarlierOutput && deferred.settlement == settlementDelivered {
+		deferred.settlement = settlementNone // The client can ask again.
+		if deferred.isKeyless {
+			deferred.settlement, isReleased = settlementUndelivered, true
+		}
+	}
+	deferred.ack.IsFetched, deferred.ack.IsCommitted = isReleased, !isReleased
 	deferred.queue.add(&deferred)
 }
 

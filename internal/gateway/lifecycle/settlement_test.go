@@ -181,7 +181,7 @@ func TestEchoOfABarrierListsAResponseUntilItsWriteIsSettled(t *testing.T) {
 		protocol.ShardRequest{Barrier: 7, Delivering: onlyTicket},
 		selectSettlements(h.sendBarrier(7, closed)),
 	)
-	h.Workers.QueueDeferredAck(deferred, true)
+	h.Workers.QueueDeferredAck(deferred, WroteAll)
 	require.Equal(t, protocol.ShardRequest{Barrier: 8, Delivered: onlyTicket}, selectSettlements(h.sendBarrier(8)))
 }
 

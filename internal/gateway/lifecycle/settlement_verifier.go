@@ -37,7 +37,7 @@ func (v *resultVerifier) postponeAnswer(request *Request) bool {
 		v.verifyStatus(request, protocol.ReadAbsent)
 	case request.Delivery.HasOutput && request.mayBeCredited(v.now):
 		v.verifyStatus(request, protocol.ReadFailureNone)
-	case v.MayHaveUnreadDisconnect(request) && !v.output.ConfirmClient(request):
+	case request.needsConfirmedClient() && !v.output.ConfirmClient(request):
 		v.workers.endCall(request)
 		request.phase = phaseConfirmingClient
 		v.requests.addWaiting(request)
@@ -47,10 +47,17 @@ func (v *resultVerifier) postponeAnswer(request *Request) bool {
 	return true
 }
 
+// needsConfirmedClient reports whether the answer would count as a delivery, although its client may have left unseen.
+// A large response has been checked before its first part.
+func (r *Request) needsConfirmedClient() bool {
+	return r.Delivery.HasOutput && !r.Async && (r.Attempt.Stream || r.Delivery.StreamedBytes == 0)
+}
+
 // verifyStatus asks the leader whether the request's closed ticket is credited, after it has learned of failure.
 func (v *resultVerifier) verifyStatus(request *Request, failure protocol.ReadFailure) {
 	v.workers.endCall(request)
 	request.phase, request.settlement.readFailure, request.settlement.verifyAt = phaseVerifying, failure, 0
+	request.settlement.hasUnloggedFailure = failure != protocol.ReadFailureNone
 	request.timeout.startDecision(v.environment, 0)
 	if failure == protocol.ReadFailureNone && !request.isRepeatable() {
 		request.timeout.setDeadline(v.now + v.catalog.Settings.RequestTimeout)
@@ -61,6 +68,7 @@ func (v *resultVerifier) verifyStatus(request *Request, failure protocol.ReadFai
 
 // handleVerification takes the answer to sendVerification. It is not StateClosed after request_id_retention.
 func (v *resultVerifier) handleVerification(request *Request, update *protocol.Update) {
+	request.settlement.hasUnloggedFailure = false
 	if request.settlement.readFailure != protocol.ReadFailureNone && update.IsCreditPending {
 		request.settlement.verifyAt = v.now + verificationInterval
 		if v.now-request.ReceivedAt < v.catalog.Settings.RequestTimeout+protocol.DeliveryTimeout {
@@ -81,6 +89,7 @@ func (v *resultVerifier) handleVerification(request *Request, update *protocol.U
 func (v *resultVerifier) tickVerification(request *Request) {
 	if request.timeout.hasExpired(v.environment) {
 		request.Delivery.discardOutput(true)
+		request.settlement.hasUnloggedFailure = true
 		v.tickets.finishRequest(request, EndAnswered)
 	} else if request.settlement.verifyAt != 0 && v.now >= request.settlement.verifyAt {
 		request.settlement.verifyAt = 0
@@ -89,6 +98,10 @@ func (v *resultVerifier) tickVerification(request *Request) {
 }
 
 func sendVerification(request *Request) {
-	request.owner.session.queueWatch(protocol.Watch{Handle: request.Attempt.Handle, Ticket: request.Status.Decision,
-		Key: request.getKey(), ReadFailure: request.settlement.readFailure})
+	request.owner.session.queueWatch(newVerification(request, request.settlement.readFailure))
+}
+
+func newVerification(request *Request, failure protocol.ReadFailure) protocol.Watch {
+	return protocol.Watch{Handle: request.Attempt.Handle, Ticket: request.Status.Decision, Key: request.getKey(),
+		ReadFailure: failure}
 }

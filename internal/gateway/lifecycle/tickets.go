@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -68,10 +69,13 @@ func (t *ticketTracker) addRequest(request *Request, s *shardState) {
 func (t *ticketTracker) startRequest(request *Request) {
 	tenant := t.catalog.GetTenant(request.Attempt.Tenant)
 	request.Attempt.IsMetered = tenant != nil && !tenant.Limits.IsZero()
+	if request.Kind == KindExecute && tenant != nil && tenant.Suspended {
+		request.Refusal = EndSuspended
+	}
 	if key := t.catalog.GetKey(request.Attempt.Key); key == nil || key.Revoked || key.IsExpired(t.catalog.Time) {
 		t.finishRequest(request, EndRevoked)
-	} else if request.Kind == KindExecute && tenant != nil && tenant.Suspended {
-		t.finishRequest(request, EndSuspended)
+	} else if request.Refusal != EndAnswered && request.Attempt.GeneratedID {
+		t.finishRequest(request, request.Refusal)
 	} else if t.admission.classify(request) {
 		t.finishRequest(request, EndShed)
 	} else {
@@ -82,11 +86,11 @@ func (t *ticketTracker) startRequest(request *Request) {
 
 // resumeRequest starts a request that waited for a fresh catalog. The stale one may have resolved its model wrongly.
 func (t *ticketTracker) resumeRequest(request *Request) {
+	request.Refusal = EndAnswered
 	if request.ModelName != "" && !request.ResolveModel(t.catalog, request.ModelName) {
-		t.finishRequest(request, EndModelNotFound)
-	} else {
-		t.startRequest(request)
+		request.Refusal = EndModelNotFound
 	}
+	t.startRequest(request)
 }
 
 func isOpen(state protocol.State) bool {
@@ -108,9 +112,10 @@ func (t *ticketTracker) handleUpdate(s *shardState, update *protocol.Update) {
 	case request.isKeyLookup():
 		s.attempts.handleKeyLookup(request, update)
 	case update.State == protocol.StateUndecided && request.phase == phaseHolding && watchSupersededTicket(request):
-	case update.State == protocol.StateUndecided ||
-		(update.State == protocol.StateNotFound && request.Kind == KindExecute):
+	case update.State == protocol.StateUndecided:
 		t.finishRequest(request, EndUnavailable)
+	case update.State == protocol.StateNotFound && request.Kind == KindExecute:
+		t.finishRequest(request, cmp.Or(request.Refusal, EndUnavailable))
 	case request.Kind != KindExecute:
 		t.handleQueryAnswer(request, selectQueryAnswer(request, update))
 	case request.phase == phaseUndecided:
@@ -147,8 +152,12 @@ func (t *ticketTracker) handleDecision(request *Request, update *protocol.Update
 	t.admission.recordDecision(request, update)
 	request.Status, request.DecidedAt = *update, t.now
 	request.Status.Conforming = false // It counts only with the ticket's LoggedLatency.
+	isForRequestID := update.Outcome.Cause == protocol.CodeRequestIDConflict ||
+		update.Outcome.Cause == protocol.CodeRequestIDExpired
+	// Neither a repeated decision nor that on a request ID states the floor.
+	request.HasFloorRemaining = !update.Replayed && !request.isAttemptRepeated() && !isForRequestID
 	if update.State == protocol.StateRefused {
-		t.finishRequest(request, EndAnswered)
+		t.finishRequest(request, request.Refusal)
 		return
 	}
 	request.phase = phaseHolding

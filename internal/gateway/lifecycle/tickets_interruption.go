@@ -50,14 +50,20 @@ func (t *ticketTracker) failUnlessBilled(request *Request) {
 	}
 }
 
-// expireHolds ends the requests whose tickets have outlived request_timeout by holdGrace.
+// expireHolds ends the requests whose tickets have outlived request_timeout by holdGrace. After a pause of this
+// process their outcomes may be unread. One whose client has left with content waits for a leader, to state that.
 func (t *ticketTracker) expireHolds() {
+	if t.lastPause.last-t.lastPause.first > protocol.SessionTimeout && t.now-t.lastPause.last < holdGrace {
+		return
+	}
 	for _, s := range t.shards {
+		hasLeader := s.settlements.getUnbrokenLeaseTime() >= holdGrace
 		for request := range s.requests.all {
 			if t.now-request.ReceivedAt-holdGrace <= t.catalog.Settings.RequestTimeout {
 				break
 			}
-			if request.phase == phaseHolding {
+			hasDelivery := request.client.isAbandoned() && request.Delivery.HasDeliveredContent
+			if request.phase == phaseHolding && (hasLeader || !hasDelivery) {
 				t.releaseAndFail(request)
 			}
 		}

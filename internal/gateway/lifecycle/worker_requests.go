@@ -7,7 +7,7 @@ import "github.com/floorguard/floorguard/internal/net/protocol"
 // setAssignment replaces the request's call. assignment is 0 while the ticket is queued.
 func (w *WorkerClient) setAssignment(request *Request, assignment protocol.AssignmentID) {
 	w.calls.reset(request, assignment)
-	if assignment != 0 && !request.client.isStopped() {
+	if assignment != 0 && request.client.allowsDispatch() {
 		w.calls.startDispatch(request)
 	}
 }

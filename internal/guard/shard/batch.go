@@ -33,7 +33,8 @@ type Batch struct {
 	Requests []*Request
 	Now      protocol.Time
 
-	// Features and Proposals have one element for each attempt, except those that the shard will only redirect.
+	// Features and Proposals have one element for each attempt, except those that the shard will only redirect
+	// or replay.
 	Features  []protocol.Features
 	Proposals []protocol.Proposal
 
@@ -133,7 +134,7 @@ func (b *Batch) Prepare(current *catalog.Catalog) {
 				keyed.lookup = int32(len(b.Keys))
 				addLookup(keyed.key, requestid.GetAttemptWindow(attempt))
 			}
-			if !current.Ownerships.IsFormerOwner(attempt.Tenant, request.Shard) {
+			if attempt.Model != 0 && !current.Ownerships.IsFormerOwner(attempt.Tenant, request.Shard) {
 				keyed.proposal = int32(len(b.Features))
 				b.addFeatures(current, attempt)
 			}

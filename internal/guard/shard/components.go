@@ -34,6 +34,7 @@ type volatileState struct {
 	workers   workerTable
 
 	// Each component refers only to earlier ones, and none to the Leader.
+	outages    outageTracker
 	evictor    evictor
 	settler    settler
 	redirector redirector
@@ -57,14 +58,15 @@ func (l *Leader) resetVolatileState() {
 			lastContacts: map[protocol.Incarnation]lastContact{}},
 		tickets: ticketTable{ledger: l.ledger},
 	}
+	l.outages = outageTracker{step: &l.step, sessions: &l.sessions}
 	l.evictor = evictor{
 		shard: l.config.Shard, step: &l.step, ledger: l.ledger, admitter: l.admitter, log: &l.log,
 		generationSize: l.config.GenerationSize,
 	}
 	l.settler = settler{
-		step: &l.step, ledger: l.ledger, log: &l.log, sessions: &l.sessions, evictor: &l.evictor,
+		step: &l.step, ledger: l.ledger, log: &l.log, sessions: &l.sessions, evictor: &l.evictor, outages: &l.outages,
 		holders: map[protocol.WorkerID]resultHolder{}, barriers: map[protocol.DecisionID]barrier{},
-		echoes: map[protocol.Incarnation]uint64{},
+		echoes: map[protocol.Incarnation]uint64{}, keyless: keylessChecks{barriers: map[protocol.DecisionID]uint64{}},
 	}
 	l.redirector = redirector{ledger: l.ledger, sessions: &l.sessions}
 	l.restorer = restorer{
@@ -78,7 +80,7 @@ func (l *Leader) resetVolatileState() {
 	l.holders = holderReviewer{step: &l.step, sessions: &l.sessions, tickets: &l.tickets}
 	l.reviewer = reviewer{
 		shard: l.config.Shard, step: &l.step, ledger: l.ledger, log: &l.log, scheduler: l.scheduler,
-		tickets: &l.tickets, workers: &l.workers, assigner: &l.assigner, holders: &l.holders,
+		tickets: &l.tickets, workers: &l.workers, assigner: &l.assigner, holders: &l.holders, outages: &l.outages,
 	}
 	l.holds = holdHandler{
 		step: &l.step, admitter: l.admitter, log: &l.log, sessions: &l.sessions, tickets: &l.tickets,

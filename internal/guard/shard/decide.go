@@ -121,13 +121,15 @@ func (d *decider) handleAttempt(from *session, batch *Batch, index int) {
 	switch {
 	case result.IsRedirected:
 		d.redirector.redirectAttempt(from, attempt, result.NextOwner)
+	case !result.Duplicate && attempt.Model == 0:
+		d.sessions.addUpdate(from, attempt.Handle).State = protocol.StateNotFound
 	case !result.Duplicate:
 		d.decideNewRequest(&newRequest{from: from, attempt: attempt, proposal: batch.getProposal(index), Result: result})
 	case prior.Open != nil:
 		d.holds.holdTicket(from, attempt.Handle, d.tickets.get(prior.Index))
 	default:
 		update := d.sessions.addUpdate(from, attempt.Handle)
-		d.settler.describeClosed(update, prior.Closed, true)
+		d.settler.describeClosed(update, prior.Closed, !attempt.IsStatusOnly)
 		update.Replayed = true
 	}
 }

@@ -56,7 +56,11 @@ func (h *holdHandler) handleWatch(from *session, watch *protocol.Watch, archived
 		h.settler.describeClosed(h.sessions.addUpdate(from, watch.Handle), &unsettled.Entry, false)
 		return
 	}
-	if open := h.tickets.find(watch.Ticket); open != nil && watch.Assignment != 0 && watch.Assignment == open.assignment {
+	open := h.tickets.find(watch.Ticket)
+	if open != nil && open.assignment != 0 && watch.IsUnawaited {
+		open.stop.needsProbe = true
+	}
+	if open != nil && watch.Assignment != 0 && watch.Assignment == open.assignment {
 		h.addHolder(from, watch.Handle, open)
 	} else {
 		h.resumeHold(from, watch.Handle, watch.Ticket, h.admitter.FindPrior(watch.Key, archived))

@@ -202,6 +202,7 @@ func (l *Leader) runStep(input *Input) {
 	// IDs count from the epoch's base, above those of any history that a restore has replaced.
 	header.LastDecision = protocol.DecisionID(current.Restore.Epoch.GetBase())
 	header.LastAssignment = protocol.AssignmentID(current.Restore.Epoch.GetBase())
+	previousTime := l.ledger.Time
 	l.ledger.Begin(header)
 	l.log.archiveGeneration = header.ArchiveGeneration
 	l.log.beginEntry()
@@ -214,6 +215,7 @@ func (l *Leader) runStep(input *Input) {
 	}
 
 	l.sessions.expireSessions(l.step.elapsed)
+	l.outages.recordStep(l.ledger, previousTime)
 	l.reviewer.sweepTickets(elapsedStep)
 	itemCount := len(input.StopReplies) + len(input.Batch.attempts) + len(input.Batch.reports)
 	if l.config.OverlapItems > 0 && itemCount >= l.config.OverlapItems {

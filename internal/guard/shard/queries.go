@@ -41,7 +41,8 @@ func (h *queryHandler) handleQuery(from *session, query protocol.Query, prior ad
 	case prior.Open != nil:
 		h.notifier.describeOpen(update, h.tickets.get(prior.Index))
 	case prior.Closed != nil:
-		h.settler.describeClosed(update, prior.Closed, !prior.Closed.Stream) // A lookup returns no stream.
+		isRead := !query.IsStatusOnly && !prior.Closed.Stream // A lookup returns no stream.
+		h.settler.describeClosed(update, prior.Closed, isRead)
 	default:
 		update.State = protocol.StateNotFound
 	}

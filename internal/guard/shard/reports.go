@@ -67,6 +67,7 @@ func (h *reportHandler) handleStopReply(reply *protocol.StopReply) {
 		return
 	}
 	state := reply.State
+	open.stop.needsProbe = false
 	if state == protocol.JobFinished && open.stop.isOnlyProbed() && !reply.Outcome.NeverStarted {
 		// Only the slots are freed. The gateway may still report the outcome, with its FirstContentTime.
 		state = protocol.JobSlotsFreed

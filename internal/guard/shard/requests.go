@@ -14,6 +14,7 @@ func (l *Leader) handleBatch(batch *Batch, hasLease bool) {
 			if isUsable {
 				l.logCounts(&session{reply: protocol.ShardReply{SessionHeader: request.SessionHeader},
 					decidedBelow: request.DecidedBelow}, request.Counts)
+				l.outages.recordGateway()
 				l.settler.wakeGateway(request.SessionHeader, request.Via)
 			}
 			continue

@@ -28,7 +28,9 @@ const (
 
 // stopState tracks the Stops for one assignment.
 type stopState struct {
-	required   bool // a holder cannot reach the worker
+	required bool // a holder cannot reach the worker
+	// needsProbe says that the worker may have freed the slots, and told an earlier leader.
+	needsProbe bool
 	nextAt     time.Duration
 	unanswered int
 	// nextProbeAt is nextAt for protocol.StopProbe, which delays no other Stop.
@@ -49,6 +51,7 @@ type reviewer struct {
 	workers   *workerTable
 	assigner  *assigner
 	holders   *holderReviewer
+	outages   *outageTracker
 
 	sweepIndex int // of the next ticket that the sweep reviews
 	// pendingReviews has the tickets for reviewPendingTickets, with repetitions.
@@ -122,6 +125,10 @@ func (r *reviewer) reviewAssigned(open *ticket) {
 	switch {
 	case r.workers.get(state.Worker).isLost:
 		r.assigner.failTicket(open, protocol.CodeWorkerLost)
+	case r.step.getTimeLeft(state) <= 0 && r.outages.mayOutcomeBeWaiting():
+		if r.step.elapsed >= open.stop.nextAt { // The answer has the outcome of a job that has ended.
+			r.sendStop(open, protocol.StopTimeout)
+		}
 	case r.step.getTimeLeft(state) <= 0:
 		r.sendStop(open, protocol.StopTimeout)
 		r.assigner.failTicket(open, protocol.CodeTimeout)
@@ -130,7 +137,7 @@ func (r *reviewer) reviewAssigned(open *ticket) {
 		r.sendStop(open, protocol.StopOrphan)
 	case open.stopReason != protocol.StopNone || open.stop.required:
 		r.sendStop(open, open.getStopReason(state.Shared))
-	case r.step.elapsed >= open.stop.nextProbeAt && r.areHoldersSilent(open):
+	case r.step.elapsed >= open.stop.nextProbeAt && (open.stop.needsProbe || r.areHoldersSilent(open)):
 		r.sendStop(open, protocol.StopProbe)
 	}
 }

@@ -32,6 +32,9 @@ type resultHolder struct {
 
 // settler ends each unsettled ticket with its delivery, its expiry or a credit.
 //
+// Invariant: a bill stands only after a confirmed delivery, or after a retention in which a client could ask for the
+// result and none was told that it is unavailable. Every other ticket is credited, also without a gateway's report.
+//
 // Invariant: only a fault, or a client that has left before any output, causes a credit. A worker cannot evict a
 // result before its delivery is committed, a gateway delivers only within its leases, and a result that a client can
 // read by its request ID is credited only after a barrier.
@@ -41,6 +44,7 @@ type settler struct {
 	log      *logWriter
 	sessions *sessionTable
 	evictor  *evictor
+	outages  *outageTracker
 
 	// holders is by the worker of a ticket. workersVersion counts the changes of the catalog's workers.
 	holders        map[protocol.WorkerID]resultHolder
@@ -52,9 +56,7 @@ type settler struct {
 	echoes map[protocol.Incarnation]uint64
 	// announcedBarrier is sessionTable.barrier at the last wakeGateways.
 	announcedBarrier uint64
-	// outageEndedAt is the elapsed time at which no client could last fetch a result. sweptAt is the previous step's now.
-	outageEndedAt time.Duration
-	sweptAt       protocol.Time
+	keyless          keylessChecks
 }
 
 // handleSettlements applies a batch's statements about the responses that have ended.
@@ -72,6 +74,7 @@ func (s *settler) handleSettlements(from *session, request *Request) {
 	}
 	for _, id := range request.Delivering {
 		s.blockBarrier(id)
+		s.keyless.cancelCheck(id)
 	}
 	if len(s.barriers) > 0 && from.synchronized {
 		s.echoes[from.reply.Gateway] = from.echoedBarrier
@@ -83,11 +86,13 @@ func (s *settler) handleReadFailure(from *session, watch *protocol.Watch) {
 	switch unsettled := s.ledger.FindUnsettled(watch.Ticket); {
 	case unsettled == nil:
 	case watch.ReadFailure == protocol.ReadUnavailable && !s.isUnavailableTooLong(unsettled):
-		s.logDelivery(record.DeliveryUnavailable, watch.Ticket)
+		if !unsettled.IsUnavailable {
+			s.logDelivery(record.DeliveryUnavailable, watch.Ticket)
+		}
 	case s.mayHaveExpired(unsettled):
 		s.logDelivery(record.DeliveryExpired, watch.Ticket)
 	case unsettled.Gateway != from.reply.Gateway && !s.advanceBarrier(watch.Ticket):
-		if !unsettled.IsUnavailable { // A later leader must not let the ticket expire.
+		if unsettled.FirstUnavailableAt == 0 { // A later leader must not let the ticket expire.
 			s.logDelivery(record.DeliveryUnavailable, watch.Ticket)
 		}
 	default:
@@ -106,7 +111,8 @@ func (s *settler) isUnavailableTooLong(unsettled *ledger.Unsettled) bool {
 func (s *settler) mayHaveExpired(unsettled *ledger.Unsettled) bool {
 	worker := s.step.catalog.GetWorker(unsettled.Worker)
 	return worker != nil && unsettled.FirstUnavailableAt == 0 &&
-		min(s.step.getAge(unsettled.CompletedAt), s.step.elapsed-s.outageEndedAt) >= worker.ResultRetention-expiryMargin
+		min(s.step.getAge(unsettled.CompletedAt), s.outages.getTimeSinceOutage(unsettled.Ticket)) >=
+			worker.ResultRetention-expiryMargin
 }
 
 // describeClosed sets update to the state of a closed ticket. isRead says that a new request will read its result,
@@ -120,7 +126,7 @@ func (s *settler) describeClosed(update *protocol.Update, closed *requestid.Entr
 		return
 	}
 	s.renewBarrier(closed.Ticket)
-	if unsettled.Gateway != 0 || unsettled.IsUnavailable {
+	if unsettled.Gateway != 0 {
 		s.logDelivery(record.DeliveryRequested, closed.Ticket)
 	}
 }
@@ -134,19 +140,9 @@ func (s *settler) creditTicket(unsettled *ledger.Unsettled, cause protocol.Code)
 	s.evictor.evictIfFull()
 }
 
-// recordOutage detects the outages that pause a worker's retention. Even an idle gateway keeps its session.
-func (s *settler) recordOutage() {
-	if len(s.sessions.ordered) == 0 || s.step.now.Sub(s.sweptAt) > protocol.SessionTimeout ||
-		s.step.catalog.Restore.Suspension.CoversAPIKeys() {
-		s.outageEndedAt = s.step.elapsed
-	}
-	s.sweptAt = s.step.now
-}
-
 // sweepTickets reviews the share of the unsettled tickets that is due after step. It goes from the last to the
 // first, so the ticket that replaces a removed one has already been reviewed, or is new.
 func (s *settler) sweepTickets(step time.Duration) {
-	s.recordOutage()
 	count := s.ledger.GetUnsettledCount()
 	dueCount := min(int(int64(min(count, maxSweptTickets))*int64(step)/int64(settlementSweepPeriod))+1, count)
 	var expired []protocol.DecisionID
@@ -155,6 +151,7 @@ func (s *settler) sweepTickets(step time.Duration) {
 		if s.sweepIndex < 0 {
 			s.sweepIndex = s.ledger.GetUnsettledCount() - 1
 			s.removeSettledBarriers()
+			s.keyless.beginSweep(s.ledger, s.sessions, s.step.elapsed)
 		}
 		unsettled := s.ledger.GetUnsettled(s.sweepIndex)
 		if cause, isExpired := s.reviewTicket(unsettled); cause != protocol.CodeNone {
@@ -171,29 +168,28 @@ func (s *settler) sweepTickets(step time.Duration) {
 
 // reviewTicket returns the cause of a credit that is due, or else whether the ticket settles without a delivery.
 func (s *settler) reviewTicket(unsettled *ledger.Unsettled) (cause protocol.Code, isExpired bool) {
-	if gateway := unsettled.Gateway; gateway != 0 && s.sessions.byGateway[gateway] == nil {
-		if s.step.elapsed-s.sessions.lastContacts[gateway].receivedAt > protocol.DeliveryTimeout {
+	if unsettled.Gateway != 0 {
+		if s.isAbandonedByGateway(unsettled) {
 			return protocol.CodeGatewayLost, false
 		}
 		return protocol.CodeNone, false
 	}
-	holder := s.findHolder(unsettled.Worker)
-	retention, age := max(holder.retention, protocol.DeliveryTimeout), s.step.getAge(unsettled.CompletedAt)
-	switch {
-	case unsettled.IsUnavailable && (s.isUnavailableTooLong(unsettled) || s.hasBarrier(unsettled.Ticket)) &&
-		s.advanceBarrier(unsettled.Ticket):
-		return protocol.CodeWorkerLost, false
-	case unsettled.IsUnavailable:
+	if unsettled.FirstUnavailableAt != 0 { // A later read delays the credit only through the barrier.
+		if (s.isUnavailableTooLong(unsettled) || s.hasBarrier(unsettled.Ticket)) && s.advanceBarrier(unsettled.Ticket) {
+			return protocol.CodeWorkerLost, false
+		}
 		return protocol.CodeNone, false
-	// The retention does not run while no client could fetch the result, or a client repeats a read that has failed.
-	// It restarts after an outage, and so covers whatever remains of the worker's.
-	case holder.isLost, unsettled.FirstUnavailableAt != 0, age > retention && s.step.elapsed-s.outageEndedAt <= retention:
-		// A step of cluster time counts as an outage. It advances the watermark, so lastReadMargin restarts too.
-		return protocol.CodeNone, s.step.elapsed-s.outageEndedAt > lastReadMargin &&
-			unsettled.CompletedAt.Add(lastReadMargin).Window() < s.step.catalog.GetRetentionWatermark(s.step.now)
-	default:
-		return protocol.CodeNone, min(age, s.step.elapsed-holder.foundAt) > retention
 	}
+	holder, sinceOutage := s.findHolder(unsettled.Worker), s.outages.getTimeSinceOutage(unsettled.Ticket)
+	retention, age := max(holder.retention, protocol.DeliveryTimeout), s.step.getAge(unsettled.CompletedAt)
+	// The retention does not run while no client could fetch the result.
+	// It restarts after an outage, and so covers whatever remains of the worker's.
+	if holder.isLost || age > retention && sinceOutage <= retention {
+		// A step of cluster time counts as an outage. It advances the watermark, so lastReadMargin restarts too.
+		return protocol.CodeNone, sinceOutage > lastReadMargin &&
+			unsettled.CompletedAt.Add(lastReadMargin).Window() < s.step.catalog.GetRetentionWatermark(s.step.now)
+	}
+	return protocol.CodeNone, min(age, s.step.elapsed-holder.foundAt) > retention
 }
 
 func (s *settler) findHolder(id protocol.WorkerID) resultHolder {

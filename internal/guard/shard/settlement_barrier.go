@@ -41,6 +41,7 @@ func (s *settler) hasBarrier(ticket protocol.DecisionID) bool {
 
 // renewBarrier must accompany each answer after which a gateway may deliver the ticket's result.
 func (s *settler) renewBarrier(ticket protocol.DecisionID) {
+	s.keyless.cancelCheck(ticket)
 	if s.hasBarrier(ticket) {
 		s.startBarrier(ticket)
 	}

@@ -233,10 +233,11 @@ func TestUnavailableResultIsCreditedAfterItsRetention(t *testing.T) {
 
 func TestReadThatFollowsAFailedOneIsNotOvertakenByItsCredit(t *testing.T) {
 	f, ticket := newCompletedFixture(t, false)
+	f.registerGateway(3, 0)
 	f.reportReadFailure(ticket, protocol.ReadUnavailable)
 	f.run(resultRetention - shard.IdleTickInterval)
 	require.True(t, f.query(3, protocol.QueryLookup, "a").IsUnsettled)
-	f.run(resultRetention)
+	f.echoWhileDelivering(resultRetention, ticket.Decision)
 	f.requireBilled()
 }
 

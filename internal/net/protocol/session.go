@@ -95,7 +95,8 @@ type ShardRequest struct {
 	Queries  []Query
 	Counts   []Counts
 	// Delivered settles the tickets whose results were written to a client, or in part to one that then left.
-	// Undelivered asks for the credit of keyless tickets whose clients left before any output.
+	// Undelivered asks for the credit of keyless tickets whose clients left before any output. Without either, such a
+	// ticket is credited once its gateway echoes a barrier and does not list it in Delivering.
 	Delivered, Undelivered []DecisionID
 	// Delivering has the unsettled tickets whose results the gateway was reading or writing after it learned of a barrier.
 	Delivering []DecisionID
@@ -141,8 +142,9 @@ func (r *ShardRequest) Code(c *codec.Coder) {
 // too; the worker runs an assignment once and attaches the others.
 type Attempt struct {
 	// Handle numbers a gateway incarnation's attempts and queries, from 1.
-	Handle    uint64
-	Tenant    TenantID
+	Handle uint64
+	Tenant TenantID
+	// Model is 0 for a request that may only repeat a ticket. Otherwise its answer is StateNotFound.
 	Model     ModelID
 	Key       KeyID
 	RequestID []byte
@@ -165,6 +167,8 @@ type Attempt struct {
 	OpaqueID bool
 	// IsMetered marks a request that counts toward its tenant's limits.
 	IsMetered bool
+	// IsStatusOnly marks a request that reads no result. It is false in cluster version 0. The log does not keep it.
+	IsStatusOnly bool
 	// Resent marks an attempt that an earlier session may have delivered.
 	Resent bool
 	// Redirect is that of the last Update about the attempt.
@@ -185,8 +189,12 @@ func (a *Attempt) Code(c *codec.Coder) {
 	hasInputs := a.MaxInputTokens != 0
 	hasAdapter := a.Adapter != 0
 	hasPrefixes := a.Prefixes.Level != 0
+	isStatusOnly := a.IsStatusOnly && c.GetClusterVersion() >= 1
 	codec.Flags(c, &a.Stream, &a.GeneratedID, &a.Resent, &hasRedirect, &hasInputs, &a.IsBatch, &a.OpaqueID, &hasAdapter,
-		&a.IsMetered, &hasPrefixes)
+		&a.IsMetered, &hasPrefixes, &isStatusOnly)
+	if c.IsDecoding() {
+		a.IsStatusOnly = isStatusOnly
+	}
 	if hasPrefixes {
 		a.Prefixes.Code(c)
 	} else if c.IsDecoding() {
@@ -276,6 +284,9 @@ type Watch struct {
 	Assignment  AssignmentID // of the last Update, or 0
 	Key         RequestKey
 	ReadFailure ReadFailure
+	// IsUnawaited says that the holder's client does not wait for the result, so the worker may be storing it with
+	// the ticket's slots free. It is false in cluster version 0.
+	IsUnawaited bool
 }
 
 // Code implements codec.Codable.
@@ -285,6 +296,15 @@ func (w *Watch) Code(c *codec.Coder) {
 	codec.Uint(c, &w.Assignment)
 	codec.Array(c, w.Key[:])
 	codec.Uint(c, &w.ReadFailure)
+	codeFlagOfVersion1(c, &w.IsUnawaited)
+}
+
+func codeFlagOfVersion1(c *codec.Coder, flag *bool) {
+	if c.GetClusterVersion() >= 1 {
+		codec.Flags(c, flag)
+	} else if c.IsDecoding() {
+		*flag = false
+	}
 }
 
 // ReportKind says what became of an assignment.
@@ -374,6 +394,8 @@ type Query struct {
 	EmbeddedWindow Window
 	// OwnerSequence is the Redirect.Sequence of the last Update about the query.
 	OwnerSequence uint32
+	// IsStatusOnly is as in Attempt.
+	IsStatusOnly bool
 }
 
 // Code implements codec.Codable.
@@ -383,6 +405,7 @@ func (q *Query) Code(c *codec.Coder) {
 	codec.Array(c, q.Key[:])
 	codec.Int(c, &q.EmbeddedWindow)
 	codec.Uint(c, &q.OwnerSequence)
+	codeFlagOfVersion1(c, &q.IsStatusOnly)
 }
 
 // Counts lists the requests of a shard's tenants that a gateway answered alone

@@ -182,6 +182,10 @@ func (s *Snapshot) Code(c *codec.Coder) {
 		s.unsettled.Code(c)
 		s.meters.Code(c)
 	}
+	if s.ClusterVersion >= 1 {
+		codec.Int(c, &s.GatewayHeardAt)
+		codec.Int(c, &s.GatewaysResumedAt)
+	}
 }
 
 // Encode is codec.Append to a buffer that rarely needs to grow.

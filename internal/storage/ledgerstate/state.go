@@ -130,6 +130,9 @@ type Position struct {
 	PruneThrough protocol.Window
 	// LearnerFallback is stored for the next leader's scheduler. No rule reads it.
 	LearnerFallback bool
+	// GatewayHeardAt is the time of the latest Gateway record, and GatewaysResumedAt that of the first one after the
+	// latest outage. They are 0 in cluster version 0, and are stored for the next leader. No rule reads them.
+	GatewayHeardAt, GatewaysResumedAt protocol.Time
 	// OldRulesTime is the time of the last entry whose format did not maintain Account.LastEmbeddedWindow.
 	OldRulesTime protocol.Time
 	// Shard is set only with State.Ownerships.

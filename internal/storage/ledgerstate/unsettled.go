@@ -21,6 +21,7 @@ type Unsettled struct {
 	Account            uint32 // index in Accounts
 	CachedTokens       uint32
 	// IsUnavailable says that no record.DeliveryRequested has followed the last record.DeliveryUnavailable.
+	// Only the leaders of release 0.4.0 make a credit depend on it.
 	IsUnavailable bool
 }
 

@@ -52,8 +52,8 @@ func (r *Gateway) code(c *codec.Coder, base *deltaBase) {
 // Decision admits (Cause is CodeNone) or refuses one attempt.
 type Decision struct {
 	ID protocol.DecisionID
-	// Attempt is stored without GeneratedID, Resent, MaxInputTokens, IsBatch and Prefixes, and a refusal's without
-	// BodyHash.
+	// Attempt is stored without GeneratedID, Resent, IsStatusOnly, MaxInputTokens, IsBatch and Prefixes, and a
+	// refusal's without BodyHash.
 	Attempt protocol.Attempt
 	Cause   protocol.Code
 	Class   protocol.Class

@@ -23,6 +23,8 @@ func (a *audit) readCredit(credit *record.Credit) {
 	switch {
 	case closed.creditedAt != 0:
 		a.fail(Billing, "ticket %v has a second credit", closed.id)
+	case closed.settledAt != 0:
+		a.fail(Billing, "ticket %v is credited after its settlement", closed.id)
 	case closed.closedIndex == 0 || outcome.Cause != protocol.CodeNone || credit.Class != closed.class ||
 		credit.Key != protocol.NewRequestKey(closed.tenant, []byte(closed.requestID)) ||
 		credit.PromptTokens != outcome.PromptTokens || credit.CompletionTokens != outcome.CompletionTokens:
@@ -32,13 +34,13 @@ func (a *audit) readCredit(credit *record.Credit) {
 }
 
 // findMissingCredit describes a completed, uncredited ticket whose only client had no request ID, and received no
-// output because its gateway died or it left.
+// output because its gateway died or answered with an error, or it left.
 func (h *history) findMissingCredit() string {
 	for _, ran := range h.executions {
 		attempts, ticket := h.requests[ran.body.request].attempts, &h.audits[ran.shard].decisions[ran.ticket-1]
 		first := attempts[0]
 		isUndelivered := first.isLost && !first.hasReceivedContent() || first.isDisconnected && len(first.streamed) == 0 &&
-			first.isCompleted()
+			first.isCompleted() || !first.isDisconnected && first.finishedAt != 0 && first.EndReason != lifecycle.EndAnswered
 		if len(attempts) == 1 && first.Attempt.GeneratedID && !first.Async && isUndelivered &&
 			ticket.outcome.Cause == protocol.CodeNone && ticket.creditedAt == 0 {
 			return fmt.Sprintf("ticket %v is billed, although %v cannot get its result", ticket.id, first)
@@ -63,8 +65,8 @@ func (c *checker) checkCredit(id ticketID, ticket *decision, sent *request) {
 		isJustified = c.findOutage(c.executions[id].worker.machine, ticket.decidedAt, ticket.creditedAt, nil) != nil
 	case protocol.CodeGatewayLost:
 		isLong := func(o *outage) bool { return o.isDeath || o.until-o.from > protocol.DeliveryTimeout-rejoinTime }
-		isJustified = first.Attempt.GeneratedID &&
-			c.findOutage(first.gateway.machine, ticket.decidedAt-rejoinTime, ticket.creditedAt, isLong) != nil
+		isJustified = first.Attempt.GeneratedID && (first.EndReason == lifecycle.EndUnavailable ||
+			c.findOutage(first.gateway.machine, ticket.decidedAt-rejoinTime, ticket.creditedAt, isLong) != nil)
 	default:
 		isJustified = first.Attempt.GeneratedID && first.isDisconnected && !first.hasReceivedContent()
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/gateway/lifecycle"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/record"
 )
 
 // checkDelivery compares the bill of a ticket that ran with what its clients received.
@@ -21,6 +22,7 @@ func (c *checker) checkDelivery(id ticketID, ticket *decision, sent *request) {
 	switch outcome := &ticket.outcome; {
 	case outcome.Cause == protocol.CodeNone:
 		if ticket.creditedAt == 0 {
+			c.checkSettlement(id, ticket, sent)
 			c.checkResultDelivery(id, ticket, sent)
 		} else {
 			c.checkCredit(id, ticket, sent)
@@ -32,6 +34,9 @@ func (c *checker) checkDelivery(id ticketID, ticket *decision, sent *request) {
 		c.fail(Billing, "ticket %v is billed for %s, but no client received content", id, outcome.Cause)
 	case isBilledOnDelivery(outcome.Cause) && !outcome.Billed && hasContent && c.isPathHealthy(ticket, ran, sent):
 		c.fail(Billing, "ticket %v ends with %s after a client received content, but is not billed", id, outcome.Cause)
+	case outcome.Cause == protocol.CodeTimeout && !outcome.Billed && hasContent &&
+		c.scenario.SettlementFault == LongGuardOutage && ran.endedAt < ticket.decidedAt+c.scenario.Settings.RequestTimeout/2:
+		c.fail(Billing, "ticket %v ends as an unbilled timeout, although its stream was delivered and ended in time", id)
 	case outcome.Billed && outcome.Cause.MayBillDeliveredPart():
 		c.checkDeliveredTokens(id, ticket, sent)
 	}
@@ -89,7 +94,8 @@ func (c *checker) checkResultDelivery(id ticketID, ticket *decision, sent *reque
 	}
 	for _, asked := range sent.attempts {
 		isFinal := !asked.Delivery.IsOutputUnavailable || asked.submittedAt >= c.healedAt
-		if asked.isCompleted() && asked.needsResult() && isFinal {
+		isAfterExpiry := ticket.settlement == record.DeliveryExpired && asked.submittedAt > ticket.settledAt
+		if asked.isCompleted() && asked.needsResult() && isFinal && !isAfterExpiry {
 			c.fail(Billing, "%v does not get the billed result of ticket %v, closed at %v", asked, id, ticket.closedAt)
 		}
 	}

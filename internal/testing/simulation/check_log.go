@@ -38,6 +38,9 @@ type decision struct {
 	// creditedAt is 0 unless a credit, with creditCause, has reversed the bill.
 	creditedAt  time.Duration
 	creditCause protocol.Code
+	// settledAt is 0 unless a record.Delivery has settled the ticket, with settlement.
+	settledAt  time.Duration
+	settlement record.DeliveryState
 	// estimate is what an assured ticket has charged to a token floor, or 0.
 	estimate int64
 }
@@ -100,6 +103,8 @@ func (a *audit) readEntry(entry wal.Entry) {
 			if closed.estimate != 0 {
 				a.settleTokens(closed)
 			}
+		case *record.Delivery:
+			a.readDelivery(next)
 		case *record.Credit:
 			a.readCredit(next)
 		}

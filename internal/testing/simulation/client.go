@@ -139,7 +139,7 @@ func (s *simulation) enlargeRequest(enlarged *request) {
 // drawDisconnect makes some clients leave. Those of long streams do so most often.
 func (s *simulation) drawDisconnect(sent *attempt) {
 	percent, serviceTime := 12, sent.request.body.serviceTime
-	if sent.request.stream && serviceTime > s.ServiceTime {
+	if sent.request.stream && serviceTime > s.ServiceTime || s.SettlementFault == UnreadDisconnects {
 		percent = 50
 	}
 	if s.drawPercent(percent) {
@@ -225,7 +225,14 @@ func (s *simulation) disconnectClient(sent *attempt) {
 			sent.isDisconnected = true
 			sent.leftAt = s.now
 			sent.receivedBeforeLeaving = len(sent.streamed)
-			target.step(func(now time.Duration) { target.lifecycle.Abandon(now, &sent.Request) })
+			readDisconnect := func() {
+				target.step(func(now time.Duration) { target.lifecycle.Abandon(now, &sent.Request) })
+			}
+			if s.SettlementFault == UnreadDisconnects && !sent.request.stream {
+				target.schedule(s.drawDuration(0, maxDisconnectDelay), readDisconnect)
+			} else {
+				readDisconnect()
+			}
 		}
 	})
 }

@@ -31,6 +31,9 @@ func (s *simulation) startFaults() {
 			s.commonWallOffset = s.ClockStep
 		})
 	}
+	if s.SettlementFault == LongGuardOutage {
+		return
+	}
 	if s.RouteFault != NoRouteFault {
 		s.scheduleExternal(s.drawDuration(3*time.Second, 4*time.Second), s.startRouteFault)
 		return

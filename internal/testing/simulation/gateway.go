@@ -160,7 +160,9 @@ func (g *gateway) GetOutputRoom(request *lifecycle.Request) int {
 }
 
 // ConfirmClient implements lifecycle.Output.
-func (g *gateway) ConfirmClient(*lifecycle.Request) bool { return true }
+func (g *gateway) ConfirmClient(request *lifecycle.Request) bool {
+	return !request.Attachment.(*attempt).isDisconnected
+}
 
 // GetMaxChunkBytes implements lifecycle.Output.
 func (g *gateway) GetMaxChunkBytes(*lifecycle.Request) int { return 0 }

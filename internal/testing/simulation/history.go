@@ -89,7 +89,7 @@ func (a *attempt) getReceived() []byte {
 
 // needsResult reports whether the client waited for the output until the attempt ended.
 func (a *attempt) needsResult() bool {
-	isAsked := a.Kind == lifecycle.KindExecute && !a.Async || a.Kind != lifecycle.KindExecute && !a.request.stream
+	isAsked := !a.Async && (a.Kind == lifecycle.KindExecute || !a.request.stream)
 	return isAsked && !a.isDisconnected && !a.isLost
 }
 

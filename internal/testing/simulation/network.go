@@ -78,7 +78,7 @@ type socket struct {
 }
 
 func (s *simulation) encode(message codec.Codable) []byte {
-	s.buffer = codec.Append(s.buffer[:0], message)
+	s.buffer = codec.AppendVersion(s.buffer[:0], s.ClusterVersion, message)
 	return slices.Clone(s.buffer)
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/floorguard/floorguard/internal/gateway/lifecycle"
 	"github.com/floorguard/floorguard/internal/guard/shard"
 	"github.com/floorguard/floorguard/internal/guard/shardhost"
+	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
@@ -88,6 +89,10 @@ type Scenario struct {
 	LeaderFailureAt time.Duration
 	// ReadFault follows Duration.
 	ReadFault ReadFault
+	// SettlementFault, unless NoSettlementFault, also makes the run wait for the settlement of every completion.
+	SettlementFault SettlementFault
+	// ClusterVersion selects the formats and the ledger's rules.
+	ClusterVersion codec.ClusterVersion
 	// ClockStep, unless 0, is a step of all guards' wall clocks in the middle of Duration.
 	ClockStep time.Duration
 
@@ -170,6 +175,9 @@ func drawScenario(seed uint64, minShardCount int) Scenario {
 		ResultCacheBytes: drawElement(s, 0, 4<<10, 64<<10),
 		MaxWorkerLinks:   drawElement(s, 2, 100, 100),
 		SegmentBytes:     drawElement[int64](s, 2<<10, 8<<10, 32<<10),
+	}
+	if seed%7 != 6 { // The others are in a rolling upgrade.
+		drawn.ClusterVersion = codec.NewestClusterVersion
 	}
 	drawn.HasSmallOutputLimits = s.drawPercent(25)
 	drawn.InboxLimits = shardhost.DefaultInboxLimits

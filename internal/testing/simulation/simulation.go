@@ -168,7 +168,7 @@ func (s *simulation) startMachines(kind role) {
 
 // bootstrapGuards writes every replica's first entries. Shards start on the guards after the control group's voters.
 func (s *simulation) bootstrapGuards() {
-	genesis := catalog.Change{Version: 1, Settings: []catalog.Settings{s.Settings}}
+	genesis := catalog.Change{Version: 1, ClusterVersion: s.ClusterVersion, Settings: []catalog.Settings{s.Settings}}
 	var ids []protocol.MemberID
 	for index, member := range s.machines[roleGuard] {
 		ids, s.directories = append(ids, uint64(index+1)), append(s.directories, make([]*directory, s.ShardCount+1))
@@ -288,6 +288,7 @@ func (s *simulation) runLoad() {
 	if s.ReadFault != NoReadFault {
 		s.runReadFault()
 	}
+	s.runSettlementFault()
 	for kind, machines := range s.machines {
 		for _, healed := range machines {
 			s.result.Traffic[kind], healed.wallOffset = append(s.result.Traffic[kind], healed.traffic), 0
@@ -356,6 +357,9 @@ func (s *simulation) checkLiveness() (healedAt time.Duration) {
 		}
 	}
 	s.waitUntil(deliveryLimit, s.history.findMissingCredit)
+	if s.SettlementFault != NoSettlementFault {
+		s.waitUntil(settlementLimit, s.history.findMissingSettlement)
+	}
 	s.fetchUndeliveredResults()
 	for range min(len(oldRequests), 20) {
 		if replayed := drawElement(s, oldRequests...); replayed.body.serviceTime <= s.ServiceTime {

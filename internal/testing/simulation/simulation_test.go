@@ -178,6 +178,15 @@ func TestResultThatOneGatewayCannotReadIsDeliveredOrCredited(t *testing.T) {
 	}
 }
 
+func TestEveryCompletionEndsInOneJustifiedSettlement(t *testing.T) {
+	total := runSeedCount(t, max(*seedCount/3, 1), simulation.DrawSettlementScenario)
+	if *seedCount >= 300 {
+		for _, cause := range []protocol.Code{protocol.CodeCancelled, protocol.CodeWorkerLost, protocol.CodeGatewayLost} {
+			assert.Positive(t, total.Credits[cause], "credits with %s", cause)
+		}
+	}
+}
+
 func TestPartitionOfAShardFromTheControlLeaderMissesNoFloor(t *testing.T) {
 	total := runSeeds(t, simulation.DrawControlPartitionScenario)
 	assert.Greater(t, total.FloorAttempts, total.Requests/10)

@@ -36,7 +36,7 @@ func (s *simulation) bootWorker(p *process) {
 	limits := core.NewDefaultLimits()
 	limits.MinReportingJobs = 0 // The simulated workers are too small to reach the default.
 	limits.ResultCacheBytes = s.ResultCacheBytes
-	if s.ReadFault != NoReadFault {
+	if s.ReadFault != NoReadFault || s.SettlementFault != NoSettlementFault {
 		limits.ResultRetention = readFaultRetention
 	}
 	if s.HasSmallOutputLimits {

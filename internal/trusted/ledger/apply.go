@@ -68,6 +68,7 @@ func (l *Ledger) applyGateway(next *record.Gateway) {
 	l.gateway = l.EnsureGateway(next.Incarnation)
 	l.gateway.LastSeen = l.Time
 	l.gateway.ForgetDecided(next.DecidedBelow)
+	l.RecordGatewayContact()
 }
 
 func (l *Ledger) applyDecision(decision *record.Decision) error {
