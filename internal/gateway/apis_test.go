@@ -60,7 +60,7 @@ func TestStatefulFieldsAreRefusedBeforeAdmission(t *testing.T) {
 	for _, endpoint := range []protocol.Endpoint{protocol.EndpointResponses, protocol.EndpointMessages} {
 		api := endpoint.GetAPI()
 		for _, name := range api.StatefulFields {
-			start := `{"model":"m","` + api.PromptField + `":[],"` + name + `":`
+			start := `{"model":"m","` + api.PromptField + `":[{"role":"user","content":"a"}],"` + name + `":`
 			_, failure := summarizeBody([]byte(start+`"x"}`), endpoint)
 			require.NotNil(t, failure, name)
 			require.Equal(t, name, failure.param)
@@ -110,7 +110,8 @@ func TestTerminalEventWaitsForTheCommit(t *testing.T) {
 			choice := gjson.Parse(`{"delta":{"content":"` + strings.Repeat("a", textBytes) + `"},"finish_reason":"stop"}`)
 			output, err := translator.AppendEvents(nil, choice)
 			require.NoError(t, err)
-			output = translator.AppendStreamEnd(output)
+			output, err = translator.AppendStreamEnd(output)
+			require.NoError(t, err)
 			for _, cause := range []protocol.Code{protocol.CodeNone, protocol.CodeWorkerLost} {
 				x, recorder := newRecordedStream()
 				x.Endpoint = endpoint
@@ -142,5 +143,53 @@ func TestTerminalEventWaitsForTheCommit(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestRequestThatNoWorkerServesIsRefusedBeforeAdmission(t *testing.T) {
+	const prompt = `[{"role":"user","content":"a"}]`
+	for _, test := range []struct {
+		endpoint      protocol.Endpoint
+		fields, param string
+	}{
+		{protocol.EndpointResponses, `"input":"a","tools":[{"type":"web_search"}]`, "tools"},
+		{protocol.EndpointResponses, `"input":[{"type":"item_reference","id":"a"}]`, "input"},
+		{protocol.EndpointResponses, `"input":"a","tool_choice":"required"`, "tool_choice"},
+		{protocol.EndpointMessages, `"messages":[{"role":"user","content":[{"type":"document"}]}]`, "messages"},
+		{protocol.EndpointChatCompletions, `"messages":` + prompt + `,"stop_regex":"(a+)+"`, "stop_regex"},
+		{protocol.EndpointEmbeddings, `"input":"a","encoding_format":"bytes"`, "encoding_format"},
+		// A worker may list an unknown field in --backend-extra-fields.
+		{protocol.EndpointMessages, `"messages":` + prompt + `,"own":1`, ""},
+	} {
+		_, failure := summarizeBody([]byte(`{"model":"m",`+test.fields+"}"), test.endpoint)
+		if test.param == "" {
+			require.Nil(t, failure)
+			continue
+		}
+		require.NotNil(t, failure, test.fields)
+		require.Equal(t, []string{"invalid_request", test.param}, []string{failure.code, failure.param})
+	}
+}
+
+func BenchmarkSummarizeMessages(b *testing.B) {
+	const turn = `{"role":"assistant","content":[{"type":"tool_use","id":"c","name":"f","input":{"a":1}}]},` +
+		`{"role":"user","content":[{"type":"tool_result","tool_use_id":"c","content":TEXT}]},`
+	for name, messages := range map[string]string{
+		"small": "",
+		"agent": strings.Repeat(strings.Replace(turn, "TEXT", `"`+strings.Repeat("some text ", 400)+`"`, 1), 100),
+		"items": strings.Repeat(`{"role":"user","content":""},{"role":"assistant","content":""},`, 15_000),
+		"image": `{"role":"user","content":[{"type":"image","source":{"type":"base64","media_type":"image/png","data":"` +
+			strings.Repeat("QUJD", 250_000) + `"}}]},`,
+	} {
+		body := []byte(`{"model":"m","max_tokens":9,"messages":[` + messages + `{"role":"user","content":"Hello"}]}`)
+		b.Run(name, func(b *testing.B) {
+			b.SetBytes(int64(len(body)))
+			b.ReportAllocs()
+			for b.Loop() {
+				if _, failure := summarizeBody(body, protocol.EndpointMessages); failure != nil {
+					b.Fatal(failure.message)
+				}
+			}
+		})
 	}
 }

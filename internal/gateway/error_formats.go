@@ -34,8 +34,13 @@ func (x *exchange) convertErrorBody(body []byte, status int) []byte {
 	if x.Endpoint.GetAPI().Errors != protocol.ErrorsAnthropic {
 		return body
 	}
+	fields := formatErrorFields(body)
+	if gjson.GetBytes(body, "error.param").Str == "thread" {
+		// The SDKs' tool runners then send the whole conversation in each request.
+		fields += `,"details":{"error_code":"thread_unsupported_request"}`
+	}
 	return fmt.Appendf(nil, `{"type":"error","error":{"type":%q,%s}}`,
-		cmp.Or(anthropicErrorTypes[status], "invalid_request_error"), formatErrorFields(body))
+		cmp.Or(anthropicErrorTypes[status], "invalid_request_error"), fields)
 }
 
 // formatErrorEvent takes the result of convertErrorBody.

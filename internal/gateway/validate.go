@@ -20,6 +20,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/base/jsonscan"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/worker/translation"
 )
 
 const (
@@ -140,6 +141,9 @@ func summarizeBody(body []byte, endpoint protocol.Endpoint) (summary bodySummary
 		return summary, newInvalidRequest("stream", "embeddings cannot be streamed")
 	}
 	summary.size, failure = fields.measureSize(endpoint)
+	if failure == nil && endpoint.IsTranslated() {
+		failure = convertFieldError(translation.CheckRequest(endpoint, body))
+	}
 	summary.size.BodyBytes = uint32(len(body))
 	if tier := fields.values[fieldServiceTier]; tier != "" {
 		summary.size.IsFlex = gjson.Parse(tier).Str == "flex"
@@ -149,6 +153,14 @@ func summarizeBody(body []byte, endpoint protocol.Endpoint) (summary bodySummary
 		summary.isBatch = countPrompts(prompt) > 1
 	}
 	return summary, failure
+}
+
+// convertFieldError returns the answer that a worker would give after the admission, which uses the floor, or nil.
+func convertFieldError(refused *translation.FieldError) *apiError {
+	if refused == nil {
+		return nil
+	}
+	return newInvalidRequest(refused.Name, "%s", refused)
 }
 
 // countMaxInputTokens takes the JSON of one input or of a list of them. A list with a token ID is one input.
@@ -203,6 +215,9 @@ func (f *bodyFields) read(text string, endpoint protocol.Endpoint) *apiError {
 				"between requests, so send the whole conversation in %q", key, api.PromptField)
 		}
 		if index < 0 {
+			if failure := convertFieldError(translation.CheckField(key, text[start:cursor.Offset])); failure != nil {
+				return failure
+			}
 			if key == "prompt_cache_key" && text[start] == '"' && cursor.Offset-start > len(`""`) {
 				f.promptCacheKey = text[start:cursor.Offset]
 			}

@@ -168,15 +168,17 @@ func startScriptedServer(t *testing.T) server {
 		}
 		const usage = `"usage":{"prompt_tokens":3,"completion_tokens":2}`
 		if !gjson.GetBytes(body, "stream").Bool() {
-			_, _ = fmt.Fprintf(writer, `{"choices":[{"message":{%s},"finish_reason":%q}],%s}`,
+			_, _ = fmt.Fprintf(writer, `{"id":"c","choices":[{"index":0,"message":{"role":"assistant",%s},`+
+				`"finish_reason":%q}],%s}`,
 				strings.Join(deltas, ","), finishReason, usage)
 			return
 		}
 		for _, delta := range deltas {
-			_, _ = fmt.Fprintf(writer, `data: {"choices":[{"delta":{%s}}]}`+"\n\n", delta)
+			_, _ = fmt.Fprintf(writer, `data: {"id":"c","choices":[{"index":0,"delta":{"role":"assistant",%s}}]}`+"\n\n", delta)
 		}
 		if finishReason != "" {
-			_, _ = fmt.Fprintf(writer, `data: {"choices":[{"finish_reason":%q}],%s}`+"\n\ndata: [DONE]\n\n", finishReason, usage)
+			_, _ = fmt.Fprintf(writer, `data: {"id":"c","choices":[{"index":0,"delta":{},"finish_reason":%q}],%s}`+
+				"\n\ndata: [DONE]\n\n", finishReason, usage)
 		}
 	}))
 	t.Cleanup(listener.Close)
@@ -188,6 +190,8 @@ func scriptDeltas(chat gjson.Result) (deltas []string, finishReason string) {
 	const toolCall = `"tool_calls":[{"index":0,"id":"call_1","function":{"name":"add","arguments":"{\"a\":41}"}}]`
 	last := chat.Get("messages|@reverse|0")
 	switch prompt := last.Get("content").Str; {
+	case chat.Get("tools.0.function.name").Str == "step":
+		return scriptStep(chat)
 	case last.Get("tool_call_id").Str == "call_1" && chat.Get("messages|@reverse|1.tool_calls.0.id").Str == "call_1":
 		return []string{`"content":` + last.Get("content").Raw}, "stop"
 	case prompt == "reason":
@@ -201,6 +205,20 @@ func scriptDeltas(chat gjson.Result) (deltas []string, finishReason string) {
 		return []string{`"content":"late"`}, "stop"
 	}
 	return nil, ""
+}
+
+// scriptStep calls a tool three times, and then answers with the results and the reasoning that the chat still has.
+func scriptStep(chat gjson.Result) (deltas []string, finishReason string) {
+	results := chat.Get(`messages.#(role=="tool")#.content`).Array()
+	if len(results) == 3 {
+		return []string{fmt.Sprintf(`"content":"%s %d"`, results, chat.Get("messages.#.reasoning|#").Int())}, "stop"
+	}
+	deltas = []string{fmt.Sprintf(`"tool_calls":[{"index":0,"id":"call_%d","type":"function",`+
+		`"function":{"name":"step","arguments":"{\"a\":%[1]d}"}}]`, len(results))}
+	if chat.Get("messages.0.content").Str == "think" {
+		deltas = append([]string{`"reasoning":"hm"`}, deltas...)
+	}
+	return deltas, "tool_calls"
 }
 
 func TestLlamaCppCallsToolsInBothAPIs(t *testing.T) {

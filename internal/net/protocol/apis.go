@@ -77,7 +77,7 @@ var APIs = [...]API{
 		Path: "/v1/messages", ServerEndpoint: EndpointChatCompletions,
 		PromptField: "messages", SystemField: "system", HasMessages: true,
 		LimitFields:    []string{"max_tokens"},
-		StatefulFields: []string{"container", "mcp_servers"},
+		StatefulFields: []string{"container", "mcp_servers", "thread"},
 		StreamEnd:      "event: message_stop\ndata: {\"type\":\"message_stop\"}\n\n",
 		Errors:         ErrorsAnthropic,
 	},

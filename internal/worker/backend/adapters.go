@@ -69,6 +69,9 @@ func (r *rewrittenRequest) checkResponseModel(d *document) error {
 	if r.model.Adapter == "" {
 		return r.profile.checkResponseModel(d)
 	}
+	if r.endpoint == protocol.EndpointEmbeddings && r.profile.getServer()&(serverVLLM|serverSGLang) != 0 {
+		return nil // They name the base model there. checkAdapter has shown that they select the adapter by its name.
+	}
 	for _, member := range d.members {
 		if member.name != "model" {
 			continue

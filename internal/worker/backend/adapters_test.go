@@ -97,3 +97,20 @@ func TestAdapterThatTheServerDoesNotSelectIsNotBilled(t *testing.T) {
 		})
 	}
 }
+
+func TestEmbeddingOfAnAdapterMayNameTheBaseModel(t *testing.T) {
+	serve := func(writer http.ResponseWriter, request *http.Request) {
+		status, text := selectAfterColon(gjson.Get(readBody(request), "model").Str)
+		writer.WriteHeader(status)
+		fmt.Fprintf(writer, `{"model":"m","selected":%q,"data":[{"index":0,"embedding":[1]}]}`, text)
+	}
+	f := startFixture(t, startMock(t, serve, map[string]http.HandlerFunc{
+		probeRoute: serve, modelsPath: serveText(sglangModels),
+		"/v1/chat/completions": http.NotFound, "/v1/completions": http.NotFound,
+	}), 1, 0)
+	for adapter, isServed := range map[string]bool{"m:acme-lora": true, "m:absent": false, "acme-lora": false} {
+		f.model = protocol.ModelNames{Requested: "public", Adapter: adapter}
+		result, _ := f.waitForResult(f.submitRequest(protocol.EndpointEmbeddings, `{"input":"a"}`))
+		require.Equal(t, isServed, result.Outcome.Billed, "%s: %s", adapter, result.Body)
+	}
+}

@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/tidwall/gjson"
+
+	"github.com/floorguard/floorguard/internal/worker/translation"
 )
 
 // forwardedFields are the request fields that affect only the tenant's own request. Each release of a server adds
@@ -56,13 +58,8 @@ var harmlessFields = buildSet(
 
 var forwardedStreamOptions = buildSet("include_usage continuous_usage_stats include_obfuscation")
 
-const (
-	// maxQuotedNameBytes bounds the name of an unknown field in an error.
-	maxQuotedNameBytes = 128
-	// SGLang matches each stop_regex by backtracking, between two steps of all its requests. These limits keep that
-	// quadratic in the output's length.
-	maxStopRegexCount, maxStopRegexBytes, maxStopRegexChoices = 8, 256, 4
-)
+// maxQuotedNameBytes bounds the name of an unknown field in an error.
+const maxQuotedNameBytes = 128
 
 // fieldError refuses one field of a request.
 type fieldError struct{ name, problem string }
@@ -96,10 +93,12 @@ func (b *Backend) parseRequest(body []byte) (jsonObject, error) {
 	if err != nil {
 		return nil, err
 	}
-	if strings.HasPrefix(gjson.Parse(fields.getField("encoding_format")).Str, "bytes") {
-		return nil, &fieldError{"encoding_format", `must be "float" or "base64"`}
+	for _, member := range fields {
+		if refused := translation.CheckField(member.name, member.value); refused != nil {
+			return nil, &fieldError{refused.Name, refused.Problem}
+		}
 	}
-	return fields, fields.checkStopRegex()
+	return fields, nil
 }
 
 // parseStreamOptions takes the JSON of stream_options, or "".
@@ -112,23 +111,6 @@ func (b *Backend) parseStreamOptions(options string) (jsonObject, error) {
 		return forwardedStreamOptions[name] ||
 			len(b.config.ExtraFields) > 0 && slices.Contains(b.config.ExtraFields, prefix+name)
 	})
-}
-
-// checkStopRegex counts characters whatever their role, so it needs no parser of Python's syntax.
-func (o jsonObject) checkStopRegex() error {
-	patternCount := 0
-	for _, pattern := range gjson.Parse(o.getField("stop_regex")).ForEach {
-		patternCount++
-		text := pattern.Str
-		repetitionCount := strings.Count(text, "*") + strings.Count(text, "+") + strings.Count(text, "{")
-		repeatsGroup := repetitionCount > 0 && strings.LastIndex(text[:strings.IndexAny(text, "*+{")], ")") >= 0
-		if patternCount > maxStopRegexCount || len(text) > maxStopRegexBytes || repetitionCount > 1 || repeatsGroup ||
-			strings.Count(text, "?")+strings.Count(text, "|") > maxStopRegexChoices {
-			return &fieldError{"stop_regex", fmt.Sprintf(`allows %d patterns of %d bytes, each with %d of "?" and "|", `+
-				`and one of "*", "+" and "{" before any ")"`, maxStopRegexCount, maxStopRegexBytes, maxStopRegexChoices)}
-		}
-	}
-	return nil
 }
 
 // keepLowerTokenLimit takes a request with a limit in limitField, by which the guard sized it. llama.cpp prefers

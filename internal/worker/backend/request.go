@@ -24,10 +24,14 @@ type rewrittenRequest struct {
 	model      protocol.ModelNames
 	// responseModelJSON, unless empty, replaces the model in the response.
 	responseModelJSON string
-	// validator is nil unless the output must be checked against a schema. Only the relay changes it.
+	// validator is nil unless the output must be checked against a schema.
 	validator *outputValidator
-	// choicesPerPrompt is the request's n.
-	choicesPerPrompt int64
+	// rules are set with hasTools.
+	rules outputRules
+	// choicesPerPrompt is the request's n, and choiceCount the count of choices for all its prompts.
+	choicesPerPrompt, choiceCount int64
+	// collectsEvents says that the server streams the response to a unary request.
+	collectsEvents bool
 	// schemaBytes is the size of the fields with schemas.
 	schemaBytes int
 	// hasTools says that the server may buffer a stream's output, to parse a tool call.
@@ -41,6 +45,8 @@ type rewrittenRequest struct {
 	// The fields below name the parts of a stream that the agent asked for and the tenant did not.
 	hidesUsage, hidesEventUsage, hidesEventTimings, hidesPromptProgress bool
 }
+
+func (r *rewrittenRequest) readsEvents() bool { return r.isStream || r.collectsEvents }
 
 // rewriteRequest sets the fields that the worker controls and keeps the values of the forwarded ones.
 // It removes duplicate and escaped spellings of a key. The result does not refer to body.
@@ -67,6 +73,16 @@ func (b *Backend) rewriteRequest(p *profile, c *call, body []byte) (request rewr
 		hidesTokens: fields.getField("include_reasoning") == "false" || fields.getField("stream_reasoning") == "false" ||
 			fields.getField("use_beam_search") == "true",
 	}
+	request.choiceCount = request.choicesPerPrompt
+	if job.Endpoint == protocol.EndpointCompletions && job.Size.GetSequences() > 1 {
+		request.choiceCount *= int64(len(listPrompts(gjson.Parse(fields.getField("prompt")))))
+	}
+	if request.hasTools {
+		request.rules = fields.readOutputRules()
+	}
+	if err := (fieldAdapter{&fields, p.getServer(), job.Endpoint, b.config.ExtraFields}).adaptFields(); err != nil {
+		return request, err
+	}
 	streamOptions := fields.getField("stream_options")
 	if p.usesLlamaCppServer() && fields.hasGrammar() && !slices.Contains(b.config.ExtraFields, "grammar") {
 		return request, errGrammarRefused
@@ -87,11 +103,18 @@ func (b *Backend) rewriteRequest(p *profile, c *call, body []byte) (request rewr
 	if job.Endpoint.GetAPI().Generates() {
 		limitField := p.getLimitField(job.Endpoint)
 		fields.moveTokenLimit(limitField)
+		limit := gjson.Parse(fields.getField(limitField))
+		if err := p.checkTokenLimit(limit, job.TenantEndpoint); err != nil {
+			return request, err
+		}
+		request.rules.tokenLimit = limit.Int()
 		if job.Size.MaxTokens != 0 {
 			fields.keepLowerTokenLimit(limitField)
 		}
 		request.isStream = job.Stream
 		request.ignoresClose = p.isLlamaCpp && !request.isStream
+		// llama.cpp may begin a unary response with its own rendering of a prefill, which only a stream keeps apart.
+		request.collectsEvents = request.ignoresClose && translator != nil && translator.HasPrefill
 	} else {
 		// Each finishes the inputs that it has started.
 		request.ignoresClose = p.usesLlamaCppServer() || p.progress == progressOllama
@@ -101,7 +124,7 @@ func (b *Backend) rewriteRequest(p *profile, c *call, body []byte) (request rewr
 	} else if p.acceptsPriority {
 		fields.setField("priority", "0")
 	}
-	if request.isStream {
+	if request.readsEvents() {
 		options, err := b.parseStreamOptions(streamOptions)
 		if err != nil {
 			return request, err

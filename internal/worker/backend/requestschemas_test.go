@@ -293,6 +293,13 @@ func TestOnlyAStrictToolIsValidated(t *testing.T) {
 	}
 }
 
+func checkOutput(t *testing.T, c *call, request *rewrittenRequest, choices gjson.Result) error {
+	r := &relay{call: c, request: request}
+	_, err := r.collectChoices(choices)
+	require.NoError(t, err)
+	return r.checkChoices()
+}
+
 func TestEachChoiceIsValidatedUnlessItIsCut(t *testing.T) {
 	const valid, cut = `"{\"a\":1}"},"finish_reason":"stop"`, `"{\"a"},"finish_reason":"length"`
 	for second, isValid := range map[string]bool{
@@ -305,7 +312,7 @@ func TestEachChoiceIsValidatedUnlessItIsCut(t *testing.T) {
 		require.NoError(t, err)
 		choices := gjson.Parse(
 			`[{"index":0,"message":{"content":` + valid + `},{"index":1,"message":{"content":` + second + `}]`)
-		assert.Equal(t, isValid, request.validator.validateChoices(c, choices) == nil, second)
+		assert.Equal(t, isValid, checkOutput(t, c, &request, choices) == nil, second)
 	}
 }
 
@@ -318,7 +325,7 @@ func TestCancellationEndsAValidation(t *testing.T) {
 	require.NoError(t, err)
 	choices := gjson.Parse(`[{"text":"[[[[[[[[[[1]]]]]]]]]]"}]`)
 	c.cancelSchemaWork()
-	require.ErrorIs(t, request.validator.validateChoices(c, choices), net.ErrClosed)
+	require.ErrorIs(t, checkOutput(t, c, &request, choices), net.ErrClosed)
 }
 
 // The runtime preempts a goroutine only after 10 ms, so these turns would exceed schemaTimeout.

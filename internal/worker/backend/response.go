@@ -35,6 +35,9 @@ type relay struct {
 	blocks blockBuffer
 	// firstToken is core.Completion.FirstToken.
 	firstToken time.Duration
+	// choices are collected if request.needsOutputCheck.
+	choices   map[int64]*collectedChoice
+	heldEvent *heldEvent
 	// usageEvent is the stream's last event without choices that had usage.
 	usageEvent []byte
 	// echoedChoices are the indexes of the choices whose echo came in a hidden progress event.
@@ -66,7 +69,7 @@ func (r *relay) HandleHead(head httpclient.Head) error {
 	maxBytes := r.backend.maxOutputBytes
 	switch {
 	case head.Status != http.StatusOK:
-	case r.request.isStream:
+	case r.request.readsEvents():
 		r.scanner = eventScanner{handler: r, maxEventBytes: maxBytes}
 	case head.ContentLength > maxBytes:
 		return errOutputTooLarge
@@ -78,7 +81,7 @@ func (r *relay) HandleHead(head httpclient.Head) error {
 
 // GetFreeBuffer implements httpclient.BodyCollector.
 func (r *relay) GetFreeBuffer() []byte {
-	if r.head.Status != http.StatusOK || r.request.isStream {
+	if r.head.Status != http.StatusOK || r.request.readsEvents() {
 		return nil
 	}
 	return r.body[len(r.body):cap(r.body)]
@@ -91,7 +94,7 @@ func (r *relay) HandleBody(data []byte) error {
 		if len(r.body) == maxErrorBytes {
 			return errOutputTooLarge
 		}
-	case r.request.isStream:
+	case r.request.readsEvents():
 		err := r.scanner.scanInput(data)
 		if r.scanner.isDone && r.trailerTimer == nil && !r.sequences.hasNextPart() {
 			r.trailerTimer = time.AfterFunc(streamTrailerTimeout, func() { r.backend.client.Close(&r.call.exchange, nil) })
@@ -119,7 +122,7 @@ func (r *relay) HandleEnd(err error) {
 		byteCount += len(r.request.body)
 	}
 	if byteCount > maxInlineBytes {
-		if c := r.call; err == nil && !r.request.isStream {
+		if c := r.call; err == nil && !r.request.readsEvents() {
 			r.call = c.copyForParsing()
 			r.backend.beginParsing(c, func() { r.backend.endCall(c, r.buildCompletion(nil)) })
 			return
@@ -141,7 +144,7 @@ func (r *relay) buildCompletion(err error) (completion core.Completion) {
 	case status != http.StatusOK:
 		// A truncated error body is still the best description available.
 		err = &serverError{status, r.body, parseRetryAfter(r.head.RetryAfter)}
-	case r.request.isStream && (err == nil || r.scanner.isDone):
+	case r.request.readsEvents() && (err == nil || r.scanner.isDone):
 		err = r.finishStream()
 	case err == nil:
 		err = r.finishUnary()
@@ -201,7 +204,15 @@ func (r *relay) finishUnary() error {
 	if !r.counter.hasPromptCount && d.isOllamaToolCall() {
 		return errors.New("the server aborted the generation after a tool call: the response has no token counts")
 	}
-	if err := r.request.validator.validateChoices(r.call, d.choices); err != nil {
+	hasEndedWithCalls, err := r.collectChoices(d.choices)
+	if err != nil {
+		return err
+	}
+	if hasEndedWithCalls && r.correctFinishReasons(&d) {
+		bufferpool.Release(r.body)
+		r.body = []byte(d.object)
+	}
+	if err := r.checkChoices(); err != nil {
 		return err
 	}
 	if r.request.translator != nil {
@@ -226,19 +237,28 @@ func (r *relay) finishStream() error {
 	if err := cmp.Or(r.scanner.scanEnd(), r.counter.checkFinished()); err != nil {
 		return cmp.Or(r.counter.checkRepetition(), err)
 	}
-	if err := r.request.validator.validateChoices(r.call, gjson.Result{}); err != nil {
+	if err := r.releaseHeldEvent(); err != nil {
 		return err
 	}
-	if r.request.translator != nil {
-		r.emitTranslatedEnd()
-	} else if len(r.usageEvent) > 0 && !r.request.hidesUsage {
+	switch err := r.checkChoices(); {
+	case err != nil:
+		return err
+	case r.request.collectsEvents:
+		return r.translateResponse(new(document))
+	case r.request.translator != nil:
+		return r.emitTranslatedEnd()
+	case len(r.usageEvent) > 0 && !r.request.hidesUsage:
 		r.emitEvent(r.usageEvent, false)
 	}
 	return nil
 }
 
 // handleComment keeps the client's connection alive. A comment is no progress: a server's front end writes it.
-func (r *relay) handleComment() { r.emitEvent([]byte(": keep-alive\n\n"), false) }
+func (r *relay) handleComment() {
+	if r.request.isStream {
+		r.emitEvent([]byte(": keep-alive\n\n"), false)
+	}
+}
 
 // eventScratch is the memory for handling one event. It is pooled, so that it stays in the processor's cache.
 type eventScratch struct {
@@ -270,7 +290,28 @@ func (r *relay) handleEvent(data []byte) error {
 	if err != nil {
 		return err
 	}
-	r.request.validator.addChoices(d.choices)
+	hasEndedWithCalls, err := r.collectChoices(d.choices)
+	if err == nil && summary.choiceCount > 0 {
+		err = r.releaseHeldEvent()
+	}
+	switch {
+	case err != nil:
+		return err
+	case hasEndedWithCalls && r.awaitsTokenCounts():
+		r.heldEvent = &heldEvent{bytes.Clone(data), summary}
+		return nil
+	case hasEndedWithCalls:
+		r.correctFinishReasons(d)
+	}
+	return r.forwardEvent(scratch, summary)
+}
+
+// forwardEvent takes the event in scratch.document, which has been counted and checked.
+func (r *relay) forwardEvent(scratch *eventScratch, summary documentSummary) error {
+	d := &scratch.document
+	if r.request.collectsEvents {
+		return r.collectEvent(d)
+	}
 	// The event of a special token has no text, but shows that the server still generates.
 	isTextlessToken := r.firstToken != 0 && summary.choiceCount > 0 && r.counter.unfinishedCount > 0
 	if r.request.translator != nil {

@@ -36,7 +36,7 @@ type sequenceBatch struct {
 // newSequenceBatch returns nil if the request needs only one part.
 func newSequenceBatch(request *rewrittenRequest, job *core.Job) *sequenceBatch {
 	sequenceCount := int(job.Size.GetSequences())
-	// Ollama runs one sequence, whatever the request asks for.
+	// Ollama refuses a list of prompts, and adaptFields its n.
 	if p := request.profile; sequenceCount == 1 || p.isOllama() || !p.isLlamaCpp && sequenceCount <= job.SlotCount {
 		return nil
 	}
@@ -140,6 +140,7 @@ func (s *sequenceBatch) renumberEvent(event []byte) []byte {
 func (r *relay) sendNextSequences() {
 	part := r.request.message
 	part.body = r.sequences.encodeNextPart()
+	r.counter.expectedChoiceCount = int64(r.sequences.endIndex)
 	r.backend.client.sendMessage(&r.call.exchange, &part, r)
 }
 

@@ -34,7 +34,8 @@ type tokenCounter struct {
 	// prompt and completion are the totals, and cached is a part of prompt.
 	prompt, completion, cached int64
 	hasPromptCount             bool
-	hasChoice                  bool
+	// choiceCount is the count of sequences with isStarted, and expectedChoiceCount that of the requested ones so far.
+	choiceCount, expectedChoiceCount int64
 	// hasCachedCount says that cached is final for the current part. vLLM reports it only after the last token.
 	hasCachedCount bool
 	// sequences has each choice, and prompts the token counts of each prompt.
@@ -102,7 +103,9 @@ type documentSummary struct {
 }
 
 func newTokenCounter(request *rewrittenRequest) tokenCounter {
-	return tokenCounter{request: request, maxEchoTokens: estimateEchoTokens(request)}
+	return tokenCounter{
+		request: request, maxEchoTokens: estimateEchoTokens(request), expectedChoiceCount: request.choiceCount,
+	}
 }
 
 func (t *tokenCounter) getTokens() core.Tokens {
@@ -137,10 +140,10 @@ func (t *tokenCounter) favourTenant(tokens core.Tokens) core.Tokens {
 }
 
 // checkFinished fails if a choice has no finish_reason, which is how Ollama reports an aborted generation.
-// It also fails if a generation has no choice.
+// It also fails if a generation lacks a choice.
 func (t *tokenCounter) checkFinished() error {
-	if !t.hasChoice && t.request.endpoint.GetAPI().Generates() {
-		return errors.New("the server ended its response without a choice")
+	if expected := max(t.expectedChoiceCount, 1); t.choiceCount < expected && t.request.endpoint.GetAPI().Generates() {
+		return fmt.Errorf("the server ended its response with %d of %d choices", t.choiceCount, expected)
 	}
 	if t.unfinishedCount > 0 {
 		return fmt.Errorf("the server ended %d choices without a finish_reason", t.unfinishedCount)
@@ -203,11 +206,11 @@ func (t *tokenCounter) addDocument(d *document) (summary documentSummary, err er
 			t.recordRepetition(gjson.Parse(choice))
 		}
 		summary.choiceCount++
-		t.hasChoice = true
 		t.latestIndex = index
 		sequence := t.sequences.getValue(index)
 		if !sequence.isStarted {
 			sequence.isStarted = true
+			t.choiceCount++
 			t.unfinishedCount++
 		}
 		if estimate > 0 {
@@ -243,7 +246,7 @@ func (t *tokenCounter) addDocument(d *document) (summary documentSummary, err er
 	switch {
 	case prompt == 0 && completion == 0:
 		// Ollama puts zero usage into each event of a text completion.
-	case p.isLlamaCpp && t.request.isStream:
+	case p.isLlamaCpp && t.request.readsEvents():
 		t.addSequenceReport(t.latestIndex, promptCount{prompt, cached}, completion)
 		t.hasCachedCount = true
 	case p.hasEventUsage && t.request.isStream && summary.choiceCount == 1:

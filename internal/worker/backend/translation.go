@@ -24,7 +24,7 @@ func (b *Backend) translateRequest(p *profile, c *call, body []byte) ([]byte, *t
 	if refused, isField := errors.AsType[*translation.FieldError](err); isField {
 		return nil, nil, &fieldError{refused.Name, refused.Problem}
 	}
-	translator.ID, translator.CreatedAt, translator.RepeatsPrefill = rand.Text(), int64(c.start.Window()), p.isLlamaCpp
+	translator.ID, translator.CreatedAt = rand.Text(), int64(c.start.Window())
 	return body, translator, nil
 }
 
@@ -51,9 +51,22 @@ func (r *relay) emitTranslatedEvent(scratch *eventScratch, showsProgress bool) (
 	return nil
 }
 
-func (r *relay) emitTranslatedEnd() {
+// collectEvent is emitTranslatedEvent for a unary request.
+func (r *relay) collectEvent(d *document) error {
+	if err := r.updateTranslator(d).AddEvent(d.choices.Get("0")); err != nil {
+		return &invalidOutputError{err.Error()}
+	}
+	return nil
+}
+
+func (r *relay) emitTranslatedEnd() error {
 	r.request.translator.Tokens = r.getBilledTokens()
-	r.emitEvent(r.request.translator.AppendStreamEnd(nil), false)
+	events, err := r.request.translator.AppendStreamEnd(nil)
+	if err != nil {
+		return &invalidOutputError{err.Error()}
+	}
+	r.emitEvent(events, false)
+	return nil
 }
 
 // translateResponse replaces the body, to which d refers.
@@ -63,6 +76,9 @@ func (r *relay) translateResponse(d *document) error {
 	body, err := translator.AppendResponse(nil, d.choices.Get("0"))
 	if err != nil {
 		return &invalidOutputError{err.Error()}
+	}
+	if r.request.collectsEvents && len(body) > r.backend.maxOutputBytes {
+		return errOutputTooLarge
 	}
 	bufferpool.Release(r.body)
 	r.body = bytes.Clone(body) // The host would retain the unused capacity too.

@@ -64,7 +64,7 @@ func (u *unaryParts) runNextPart(exchange *httpclient.Exchange) bool {
 		u.mutex.Unlock()
 		return false
 	}
-	part.body = u.batch.encodeNextPart()
+	part.body, part.choiceCount = u.batch.encodeNextPart(), 1
 	index := u.batch.firstIndex
 	u.mutex.Unlock()
 

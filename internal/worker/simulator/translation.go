@@ -32,7 +32,7 @@ func (e *execution) appendTranslatedEvents(buffer []byte, from int) []byte {
 		buffer, _ = e.translator.AppendEvents(buffer, e.parseChoice(token, token+1))
 	}
 	if e.generated == e.outputTokens && from < e.generated {
-		buffer = e.translator.AppendStreamEnd(buffer)
+		buffer, _ = e.translator.AppendStreamEnd(buffer)
 	}
 	return buffer
 }

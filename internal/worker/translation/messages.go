@@ -37,10 +37,11 @@ func (d messagesDialect) readField(chat *chatRequest, name string, value gjson.R
 		chat.setFormat(value.Get("format"))
 		chat.setField("reasoning_effort", value.Get("effort").Raw)
 	case "thinking":
-		if !chat.hasField("chat_template_kwargs") {
-			isEnabled := value.Get("type").Str != "disabled"
-			chat.setField("chat_template_kwargs", `{"enable_thinking":`+strconv.FormatBool(isEnabled)+"}")
+		thinkingType := value.Get("type").Str
+		if !slices.Contains([]string{"enabled", "adaptive", "disabled"}, thinkingType) {
+			chat.refuseType(value, `"enabled", "adaptive" or "disabled"`)
 		}
+		chat.thinkingSwitch = strconv.FormatBool(thinkingType != "disabled")
 		chat.setField("thinking_budget_tokens", value.Get("budget_tokens").Raw)
 	case "context_management": // The chat template decides which reasoning stays in the prompt.
 		for _, edit := range value.Get("edits").ForEach {
@@ -85,11 +86,13 @@ func (d messagesDialect) readPrompt(chat *chatRequest, messages gjson.Result) {
 	for _, message := range chat.requireArray(messages) {
 		chat.addContent(chat.readRole(message), message.Get("content"), addBlock)
 	}
-	if len(chat.messages) > 0 && chat.getPrefill() != "" {
+	if last := chat.getPrefill(); last != nil && slices.ContainsFunc(last.parts, hasText) {
 		chat.setField("continue_final_message", "true")
 		chat.setField("add_generation_prompt", "false")
 	}
 }
+
+func hasText(part chatPart) bool { return len(part.text) > len(`""`) }
 
 // messagesDeltas has the start of the delta of each kind of item.
 var messagesDeltas = [...]string{
@@ -106,7 +109,7 @@ func appendMessagesBlock(output []byte, source *item) []byte {
 	case itemReasoning:
 		output = appendText(output, `{"type":"thinking","signature":"","thinking":`, source.getText())
 	case itemToolCall:
-		output = appendText(appendText(output, `{"type":"tool_use","id":`, source.callID), `,"name":`, source.name)
+		output = appendText(appendText(output, `{"type":"tool_use","id":`, source.callID), `,"name":`, source.call.Name)
 		output = appendStrings(output, `,"input":`, cmp.Or(source.getText(), "{}"))
 	}
 	return append(output, '}')
@@ -161,6 +164,10 @@ func (d messagesDialect) appendDelta(output []byte, text string) []byte {
 }
 
 func (d messagesDialect) appendItemEnd(output []byte) []byte {
+	if d.getLastItem().kind == itemReasoning { // The AI SDK drops a block without this event from the next request.
+		output = d.appendBlockEventStart(output, "content_block_delta")
+		output = append(output, `,"delta":{"type":"signature_delta","signature":""}`+eventEnd...)
+	}
 	return append(d.appendBlockEventStart(output, "content_block_stop"), eventEnd...)
 }
 
@@ -169,17 +176,27 @@ func (d messagesDialect) appendStreamEnd(output []byte) []byte {
 	return append(d.appendUsage(append(output, '}')), eventEnd...)
 }
 
-func (d messagesDialect) appendResponse(output []byte) ([]byte, error) {
-	output = d.appendMessageStart(output)
+func hasObjectArguments(block *item) bool {
+	return gjson.ValidBytes(block.text) && block.text[0] == '{'
+}
+
+// checkItems requires whole arguments, because the SDKs parse partial ones leniently, and would run the tool.
+func (d messagesDialect) checkItems() error {
 	for index := range d.items {
-		block := &d.items[index]
-		if block.kind == itemToolCall && (block.isPartialCall() || !gjson.Parse(block.getText()).IsObject()) {
-			if len(block.text) > 0 && !d.isCut(index) {
-				return nil, errInvalidArguments
-			}
+		if block := &d.items[index]; block.call != nil && !d.isCut(index) && !hasObjectArguments(block) {
+			return errInvalidArguments
+		}
+	}
+	return nil
+}
+
+func (d messagesDialect) appendResponse(output []byte) []byte {
+	output = d.appendMessageStart(output)
+	for index, block := range d.items {
+		if block.call != nil && d.isCut(index) {
 			block.text = nil
 		}
-		output = appendMessagesBlock(appendSeparator(output, index), block)
+		output = appendMessagesBlock(appendSeparator(output, index), &block)
 	}
-	return append(d.appendUsage(d.appendStopReason(append(output, "],"...))), '}'), nil
+	return append(d.appendUsage(d.appendStopReason(append(output, "],"...))), '}')
 }

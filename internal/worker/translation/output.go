@@ -3,6 +3,7 @@ package translation
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
 	"unsafe"
@@ -14,8 +15,8 @@ import (
 
 // These errors are caused by the generated output, and do not quote it.
 var (
-	errInterleavedToolCalls = errors.New("the model's output continues a tool call after the start of another item")
-	errInvalidArguments     = errors.New("the model's output has a tool call whose arguments are not a JSON object")
+	errUnnamedToolCall  = errors.New("the model's output has a tool call without a name")
+	errInvalidArguments = errors.New("the model's output has a tool call whose arguments are not a JSON object")
 )
 
 type itemKind uint8
@@ -31,15 +32,12 @@ type item struct {
 	kind itemKind
 	// text has a tool call's arguments.
 	text []byte
-	// callIndex is the tool call's index in the chat.
-	callIndex    int64
-	callID, name string
+	// call is nil for the other kinds.
+	call   *ToolCall
+	callID string
 }
 
 func (i *item) getText() string { return unsafe.String(unsafe.SliceData(i.text), len(i.text)) }
-
-// isPartialCall reports whether more arguments of a tool call must follow.
-func (i *item) isPartialCall() bool { return i.kind == itemToolCall && !gjson.ValidBytes(i.text) }
 
 // encoder writes the output of its Translator. The methods about an item describe the last one.
 type encoder interface {
@@ -49,7 +47,9 @@ type encoder interface {
 	appendItemEnd(output []byte) []byte
 	// appendStreamEnd omits protocol.API.StreamEnd.
 	appendStreamEnd(output []byte) []byte
-	appendResponse(output []byte) ([]byte, error)
+	appendResponse(output []byte) []byte
+	// checkItems fails if the API cannot express the finished output.
+	checkItems() error
 }
 
 // Translator translates the output of one request. Its caller sets the exported fields.
@@ -58,24 +58,25 @@ type Translator struct {
 	ID string
 	// CreatedAt is in Unix seconds.
 	CreatedAt int64
-	// RepeatsPrefill says that a unary response starts with the text of a final assistant message.
-	RepeatsPrefill bool
+	// HasPrefill says that the chat ends with an assistant's message. TranslateRequest sets it.
+	HasPrefill bool
 	// Tokens are the counts so far, and ReasoningTokens those of Tokens.Completion that the server reports as such.
 	Tokens          core.Tokens
 	ReasoningTokens int64
 
 	encoder encoder
-	// modelJSON and prefill are copies from the request.
-	modelJSON, prefill string
+	// modelJSON is a copy from the request.
+	modelJSON string
 
-	items []item
-	// deferred is the text and the reasoning that came within a tool call.
-	deferred [itemToolCall]strings.Builder
+	// items have begun, and all but the last have ended. Both APIs stream one at a time, so those that the chat starts
+	// before the arguments of a call are whole wait in queuedItems.
+	items, queuedItems []item
+	calls              ToolCalls
 	// isStream says that events are written.
 	isStream bool
 	// finishReason is the chat's, and stopSequence the JSON of the matched stop string, if the server reports that.
 	finishReason, stopSequence string
-	// isFinished says that no item follows the last.
+	// isFinished says that the chat has ended.
 	isFinished bool
 }
 
@@ -85,30 +86,57 @@ func (t *Translator) AppendEvents(output []byte, choice gjson.Result) ([]byte, e
 	return t.addChoice(output, choice, "delta")
 }
 
+// AddEvent takes the choice of a chat's event, for a later AppendResponse without a choice.
+func (t *Translator) AddEvent(choice gjson.Result) error {
+	_, err := t.addChoice(nil, choice, "delta")
+	return err
+}
+
 // AppendStreamEnd appends the last events of a completed stream, without protocol.API.StreamEnd.
-func (t *Translator) AppendStreamEnd(output []byte) []byte {
+func (t *Translator) AppendStreamEnd(output []byte) ([]byte, error) {
 	t.isStream = true
-	for kind := range t.deferred {
-		if text := t.deferred[kind].String(); text != "" {
-			output = t.addDelta(t.beginItem(output, item{kind: itemKind(kind)}), text)
-		}
+	output, err := t.finishItems(output)
+	if err != nil {
+		return nil, err
 	}
-	t.isFinished = true
-	return t.encoder.appendStreamEnd(t.endItem(output))
+	return t.encoder.appendStreamEnd(output), nil
 }
 
 // AppendResponse takes the choice of a unary chat response.
 func (t *Translator) AppendResponse(output []byte, choice gjson.Result) ([]byte, error) {
-	if _, err := t.addChoice(nil, choice, "message"); err != nil {
+	_, err := t.addChoice(nil, choice, "message")
+	if err == nil {
+		_, err = t.finishItems(nil)
+	}
+	if err != nil {
 		return nil, err
 	}
+	return t.encoder.appendResponse(output), nil
+}
+
+func (t *Translator) finishItems(output []byte) ([]byte, error) {
 	t.isFinished = true
-	return t.encoder.appendResponse(output)
+	isUnnamed := func(queued item) bool { return queued.call != nil && queued.call.Name == "" }
+	t.queuedItems = slices.DeleteFunc(t.queuedItems, func(queued item) bool {
+		return isUnnamed(queued) && (len(queued.call.Arguments) == 0 || t.isOutputCut())
+	})
+	if slices.ContainsFunc(t.queuedItems, isUnnamed) {
+		return nil, errUnnamedToolCall
+	}
+	output = t.endItem(t.beginQueuedItems(output))
+	return output, t.encoder.checkItems()
+}
+
+func (t *Translator) isOutputCut() bool {
+	return t.isFinished && (t.finishReason == "length" || t.finishReason == "content_filter")
 }
 
 // isCut reports whether the token limit or a filter has ended the item at index.
 func (t *Translator) isCut(index int) bool {
-	return t.isFinished && index == len(t.items)-1 && (t.finishReason == "length" || t.finishReason == "content_filter")
+	if call := t.items[index].call; call != nil {
+		return t.isOutputCut() && !call.isClosed && (len(call.Arguments) > 0 || call == t.calls[len(t.calls)-1])
+	}
+	return t.isOutputCut() && index == len(t.items)-1 && len(t.queuedItems) == 0
 }
 
 func (t *Translator) getLastItem() *item { return &t.items[len(t.items)-1] }
@@ -140,16 +168,12 @@ func (t *Translator) addChoice(output []byte, choice gjson.Result, messageField 
 			toolCalls = value
 		}
 	}
-	if !t.isStream && t.RepeatsPrefill {
-		text = strings.TrimPrefix(text, t.prefill)
-	}
 	output = t.addText(t.addText(output, itemReasoning, reasoning), itemText, text)
-	for position, call := range toolCalls.ForEach {
-		index := position.Int()
-		if t.isStream {
-			index = call.Get("index").Int()
+	for _, element := range toolCalls.ForEach {
+		if !element.IsObject() {
+			continue
 		}
-		if output, err = t.addToolCall(output, index, call); err != nil {
+		if output, err = t.addToolCall(output, element, messageField == "delta"); err != nil {
 			return nil, err
 		}
 	}
@@ -157,54 +181,87 @@ func (t *Translator) addChoice(output []byte, choice gjson.Result, messageField 
 }
 
 func (t *Translator) addText(output []byte, kind itemKind, text string) []byte {
-	switch {
+	switch last := len(t.queuedItems) - 1; {
 	case text == "":
 		return output
-	case len(t.items) > 0 && t.getLastItem().kind == kind:
-	case len(t.items) > 0 && t.getLastItem().isPartialCall():
-		t.deferred[kind].WriteString(text)
-		return output
+	case last < 0 && len(t.items) > 0 && t.getLastItem().kind == kind:
+		return t.addDelta(output, text)
+	case last >= 0 && t.queuedItems[last].kind == kind:
+		t.queuedItems[last].text = append(t.queuedItems[last].text, text...)
 	default:
-		output = t.beginItem(output, item{kind: kind})
+		t.queuedItems = append(t.queuedItems, item{kind: kind, text: []byte(text)})
 	}
-	return t.addDelta(output, text)
+	return t.beginQueuedItems(output)
 }
 
-func (t *Translator) addToolCall(output []byte, index int64, call gjson.Result) ([]byte, error) {
-	name, arguments := call.Get("function.name").Str, call.Get("function.arguments").Str
-	isOpen := len(t.items) > 0 && t.getLastItem().kind == itemToolCall && t.getLastItem().callIndex == index
-	switch {
-	case name != "" && (!isOpen || !t.getLastItem().isPartialCall()): // Ollama may give each call the index 0.
-		callID := cmp.Or(strings.Clone(call.Get("id").Str), "call_"+t.ID+"_"+strconv.Itoa(len(t.items)))
-		output = t.beginItem(output, item{kind: itemToolCall, callIndex: index, callID: callID, name: strings.Clone(name)})
-	case !isOpen && strings.TrimSpace(arguments) != "":
-		return nil, errInterleavedToolCalls
-	case !isOpen:
-		return output, nil
+func (t *Translator) addToolCall(output []byte, element gjson.Result, isDelta bool) ([]byte, error) {
+	callCount := len(t.calls)
+	index := t.calls.AddElement(element, isDelta)
+	call := t.calls[index]
+	if index == callCount {
+		t.queuedItems = append(t.queuedItems, item{kind: itemToolCall, call: call})
+		return t.beginQueuedItems(output), nil
 	}
-	return t.addDelta(output, arguments), nil
+	for position := len(t.items) - 1; position >= 0; position-- {
+		begun := &t.items[position]
+		if begun.call != call {
+			continue
+		}
+		added := call.Arguments[len(begun.text):]
+		if position == len(t.items)-1 {
+			output = t.addDelta(output, string(added))
+		} else if len(added) > 0 {
+			return nil, errInvalidArguments // They continue after their object.
+		}
+		break
+	}
+	return t.beginQueuedItems(output), nil
 }
 
-func (t *Translator) beginItem(output []byte, next item) []byte {
-	output = t.endItem(output)
-	if t.items = append(t.items, next); t.isStream {
-		output = t.encoder.appendItemStart(output)
+// beginQueuedItems stops at a call that lacks its name, or after one whose arguments may continue.
+func (t *Translator) beginQueuedItems(output []byte) []byte {
+	for len(t.queuedItems) > 0 {
+		next := t.queuedItems[0]
+		isCallOpen := len(t.items) > 0 && t.getLastItem().call != nil && !t.getLastItem().call.isClosed
+		if !t.isFinished && (isCallOpen || next.call != nil && next.call.Name == "") {
+			break
+		}
+		if next.call != nil {
+			next.text = next.call.Arguments
+			next.callID = t.chooseCallID(next.call)
+		}
+		output = t.endItem(output)
+		t.queuedItems = t.queuedItems[1:]
+		if t.items = append(t.items, item{kind: next.kind, call: next.call, callID: next.callID}); t.isStream {
+			output = t.encoder.appendItemStart(output)
+		}
+		output = t.addDelta(output, next.getText())
 	}
 	return output
 }
 
+// chooseCallID returns the server's ID unless that is absent or repeated. A client matches results to calls by it.
+func (t *Translator) chooseCallID(call *ToolCall) string {
+	if call.ID != "" && !slices.ContainsFunc(t.items, func(other item) bool { return other.callID == call.ID }) {
+		return call.ID
+	}
+	return "call_" + t.ID + "_" + strconv.Itoa(slices.Index(t.calls, call))
+}
+
 // endItem ends the last item, or else starts the stream.
 func (t *Translator) endItem(output []byte) []byte {
+	index := len(t.items) - 1
+	if index >= 0 && t.items[index].call != nil && len(t.items[index].text) == 0 && !t.isCut(index) {
+		output = t.addDelta(output, "{}")
+	}
 	switch {
 	case !t.isStream:
 		return output
-	case len(t.items) == 0:
+	case index < 0:
 		return t.encoder.appendStreamStart(output)
+	default:
+		return t.encoder.appendItemEnd(output)
 	}
-	if last := t.getLastItem(); last.kind == itemToolCall && len(last.text) == 0 && !t.isCut(len(t.items)-1) {
-		output = t.addDelta(output, "{}")
-	}
-	return t.encoder.appendItemEnd(output)
 }
 
 func (t *Translator) addDelta(output []byte, text string) []byte {

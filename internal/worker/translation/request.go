@@ -47,8 +47,10 @@ type dialect interface {
 type chatRequest struct {
 	fields   []chatField
 	messages []chatMessage
+	// thinkingSwitch is the JSON of a boolean for the chat template, or "".
+	thinkingSwitch string
 	// err is the first refusal. field is the top-level field that is being read.
-	err   error
+	err   *FieldError
 	field string
 }
 
@@ -69,13 +71,28 @@ type chatPart struct{ text, imageURL string }
 // TranslateRequest returns the chat completion for body, a valid JSON object, and the Translator of its output.
 // Neither refers to body. extraFields are copied, like copiedFields. An error is a *FieldError.
 func TranslateRequest(endpoint protocol.Endpoint, body []byte, extraFields []string) ([]byte, *Translator, error) {
+	chat, t := readRequest(endpoint, body, func(name string) bool { return slices.Contains(extraFields, name) })
+	if chat.err != nil {
+		return nil, nil, chat.err
+	}
+	return chat.encodeBody(len(body)), t, nil
+}
+
+// CheckRequest returns the error of TranslateRequest that no worker's extraFields could prevent, or nil.
+func CheckRequest(endpoint protocol.Endpoint, body []byte) *FieldError {
+	chat, _ := readRequest(endpoint, body, nil)
+	return chat.err
+}
+
+// readRequest ignores the unknown fields if isExtraField is nil.
+func readRequest(endpoint protocol.Endpoint, body []byte, isExtraField func(string) bool) (*chatRequest, *Translator) {
 	t, api := &Translator{modelJSON: `""`}, endpoint.GetAPI()
 	var source dialect = messagesDialect{t}
 	if endpoint == protocol.EndpointResponses {
 		source = newResponsesDialect(t)
 	}
 	t.encoder = source
-	var chat chatRequest
+	chat := new(chatRequest)
 	var prompt, system gjson.Result
 	for key, value := range gjson.Parse(unsafe.String(unsafe.SliceData(body), len(body))).ForEach {
 		if value.Type == gjson.Null {
@@ -93,28 +110,31 @@ func TranslateRequest(endpoint protocol.Endpoint, body []byte, extraFields []str
 		case slices.Contains(api.LimitFields, name):
 			chat.setField("max_tokens", value.Raw)
 		case slices.Contains(api.StatefulFields, name) && (value.Type == gjson.False || value.Raw == "[]"):
-		case source.readField(&chat, name, value), slices.Contains(droppedFields, name):
-		case slices.Contains(copiedFields, name), slices.Contains(extraFields, name):
+		case source.readField(chat, name, value), slices.Contains(droppedFields, name):
+		case slices.Contains(copiedFields, name), isExtraField != nil && isExtraField(name):
 			chat.setField(name, value.Raw)
-		default:
+		case isExtraField != nil:
 			chat.refuse("is not supported in %s", api.Path)
 		}
-		if source.recordField(key.Str, value); chat.err != nil {
-			return nil, nil, chat.err
+		if chat.err != nil {
+			return chat, nil
+		} else if isExtraField != nil {
+			source.recordField(key.Str, value)
 		}
+	}
+	chat.checkToolChoice()
+	if chat.thinkingSwitch != "" {
+		chat.setField(TemplateArgumentsField, AddThinkingSwitch(chat.getField(TemplateArgumentsField), chat.thinkingSwitch))
 	}
 	if chat.field = api.SystemField; system.Exists() && system.Raw != `""` && system.Raw != "[]" {
 		chat.addContent("system", system, nil)
 	}
 	chat.field = api.PromptField
-	if source.readPrompt(&chat, prompt); len(chat.messages) == 0 {
+	if source.readPrompt(chat, prompt); len(chat.messages) == 0 {
 		chat.refuse("must have a message")
 	}
-	if chat.err != nil {
-		return nil, nil, chat.err
-	}
-	t.prefill = chat.getPrefill()
-	return chat.encodeBody(len(body)), t, nil
+	t.HasPrefill = chat.getPrefill() != nil
+	return chat, t
 }
 
 // refuse records an error about the current field.
@@ -151,10 +171,14 @@ func (c *chatRequest) requireArray(value gjson.Result) func(func(_, element gjso
 // readRole returns the chat's role for a message.
 func (c *chatRequest) readRole(message gjson.Result) string {
 	switch role := message.Get("role").Str; role {
-	case "user", "assistant", "system":
+	case "user", "assistant":
 		return role
-	case "developer":
-		return "system"
+	case "system", "developer":
+		if len(c.messages) == 0 || c.messages[len(c.messages)-1].role == "system" {
+			return "system"
+		}
+		// Many templates refuse or drop a later system message. Moving it to the start would lose the cached prefix.
+		return "user"
 	default:
 		c.refuse(`has a message with the role %.*q, expected "user", "assistant", "system" or "developer"`,
 			maxQuotedRunes, role)
@@ -162,8 +186,12 @@ func (c *chatRequest) readRole(message gjson.Result) string {
 	}
 }
 
-func (c *chatRequest) hasField(name string) bool {
-	return slices.ContainsFunc(c.fields, func(field chatField) bool { return field.name == name })
+// getField returns the JSON of a field, or "".
+func (c *chatRequest) getField(name string) string {
+	if index := slices.IndexFunc(c.fields, func(field chatField) bool { return field.name == name }); index >= 0 {
+		return c.fields[index].value
+	}
+	return ""
 }
 
 // setField replaces an earlier value. It ignores an absent or null one.
@@ -193,6 +221,9 @@ func (c *chatRequest) addContent(role string, content gjson.Result, addBlock fun
 		c.addPart(role, chatPart{text: content.Raw})
 		return
 	}
+	if role == "user" && content.IsArray() && strings.Trim(content.Raw, "[]"+jsonSpace) == "" {
+		c.getMessage(role) // Without its turn, the previous answer would be continued.
+	}
 	for _, block := range c.requireArray(content) {
 		switch blockType := block.Get("type").Str; {
 		case blockType == "text", blockType == "input_text", blockType == "output_text":
@@ -213,6 +244,9 @@ func (c *chatRequest) addReasoning(text string) {
 
 // addToolCall takes JSON strings.
 func (c *chatRequest) addToolCall(id, name, arguments string) {
+	if arguments == `""` { // The servers parse them for the template.
+		arguments = `"{}"`
+	}
 	message := c.getMessage("assistant")
 	message.toolCalls = append(message.toolCalls,
 		`{"id":`+id+`,"type":"function","function":{"name":`+name+`,"arguments":`+arguments+`}}`)
@@ -246,6 +280,21 @@ func (c *chatRequest) setNamedToolChoice(choice gjson.Result) {
 	c.setField("tool_choice", `{"type":"function","function":{"name":`+c.requireString(choice, "name")+"}}")
 }
 
+// checkToolChoice follows all fields.
+func (c *chatRequest) checkToolChoice() {
+	c.field = "tool_choice"
+	choice := gjson.Parse(c.getField(c.field))
+	switch {
+	case !choice.Exists(), choice.Str == "auto", choice.Str == "none":
+	case !choice.IsObject() && choice.Str != "required":
+		c.refuse(`must be "auto", "none", "required" or a tool`)
+	case c.getField("tools") == "":
+		c.refuse(`requires a call, but the request has no "tools"`)
+	case choice.IsObject() && FindTool(c.getField("tools"), choice.Get("function.name").Str) == "":
+		c.refuse(`names a tool that is not in "tools"`)
+	}
+}
+
 // setFormat takes the form of an output format that both APIs have.
 func (c *chatRequest) setFormat(format gjson.Result) {
 	switch formatType := format.Get("type").Str; {
@@ -273,19 +322,16 @@ func formatMember(name string, value gjson.Result) string {
 	return `,"` + name + `":` + value.Raw
 }
 
-// getPrefill returns the text of the last message if that is the assistant's.
-func (c *chatRequest) getPrefill() string {
-	var text strings.Builder
-	if last := &c.messages[len(c.messages)-1]; last.role == "assistant" {
-		for _, part := range last.parts {
-			text.WriteString(gjson.Parse(part.text).Str)
-		}
+// getPrefill returns the last message if that is the assistant's, or nil.
+func (c *chatRequest) getPrefill() *chatMessage {
+	if last := len(c.messages) - 1; last >= 0 && c.messages[last].role == "assistant" {
+		return &c.messages[last]
 	}
-	return text.String()
+	return nil
 }
 
 func (c *chatRequest) encodeBody(sizeHint int) []byte {
-	if !c.hasField("tools") { // Unlike the translated APIs, vLLM refuses a choice without tools.
+	if c.getField("tools") == "" { // Unlike the translated APIs, vLLM refuses a choice without tools.
 		c.fields = slices.DeleteFunc(c.fields, func(field chatField) bool { return field.name == "tool_choice" })
 	}
 	body := append(make([]byte, 0, sizeHint+sizeHint/8+len(`{"messages":[{"role":"user","content":}]}`)), '{')

@@ -153,7 +153,7 @@ func appendResponsesPart(output []byte, source *item) []byte {
 
 func (d *responsesDialect) appendItem(output []byte, index int, isDone bool) []byte {
 	source, status := &d.items[index], "in_progress"
-	if d.isCut(index) {
+	if isDone && d.isCut(index) {
 		status = "incomplete"
 	} else if isDone {
 		status = "completed"
@@ -161,7 +161,8 @@ func (d *responsesDialect) appendItem(output []byte, index int, isDone bool) []b
 	output = appendStrings(d.appendItemID(append(output, '{'), "id", index), `,"status":"`, status, `"`)
 	switch source.kind {
 	case itemToolCall:
-		output = appendText(appendText(output, `,"type":"function_call","call_id":`, source.callID), `,"name":`, source.name)
+		output = appendText(output, `,"type":"function_call","call_id":`, source.callID)
+		output = appendText(output, `,"name":`, source.call.Name)
 		return append(appendText(output, `,"arguments":`, source.getText()), '}')
 	case itemReasoning:
 		output = append(output, `,"type":"reasoning","summary":[],"content":[`...)
@@ -210,7 +211,7 @@ func (d *responsesDialect) appendItemEnd(output []byte) []byte {
 	last := d.getLastItem()
 	output = d.appendTextEventStart(output, responsesKinds[last.kind].doneEvent)
 	if last.kind == itemToolCall {
-		output = appendText(appendText(output, `,"name":`, last.name), `,"arguments":`, last.getText())
+		output = appendText(appendText(output, `,"name":`, last.call.Name), `,"arguments":`, last.getText())
 	} else {
 		output = appendText(output, `,"text":`, last.getText())
 	}
@@ -231,12 +232,11 @@ func (d *responsesDialect) getStatus() string {
 
 func (d *responsesDialect) appendStreamEnd(output []byte) []byte {
 	output = append(d.appendEventStart(output, "response."+d.getStatus()), `,"response":`...)
-	return append(d.appendFinishedResponse(output), '}')
+	return append(d.appendResponse(output), '}')
 }
 
-func (d *responsesDialect) appendResponse(output []byte) ([]byte, error) {
-	return d.appendFinishedResponse(output), nil
-}
+// checkItems accepts any arguments, as in OpenAI's API: the client parses them, and can tell the model of a mistake.
+func (d *responsesDialect) checkItems() error { return nil }
 
 func (d *responsesDialect) appendResponseStart(output []byte) []byte {
 	output = appendInteger(appendStrings(output, `{"id":"resp_`, d.ID), `","object":"response","created_at":`, d.CreatedAt)
@@ -250,7 +250,7 @@ func (d *responsesDialect) appendResponseStart(output []byte) []byte {
 	return output
 }
 
-func (d *responsesDialect) appendFinishedResponse(output []byte) []byte {
+func (d *responsesDialect) appendResponse(output []byte) []byte {
 	output = appendStrings(d.appendResponseStart(output), `,"status":"`, d.getStatus(),
 		`","incomplete_details":`, cmp.Or(incompleteDetails[d.finishReason], "null"), `,"output":[`)
 	for index := range d.items {

@@ -121,16 +121,23 @@ func translateChoice(t *testing.T, endpoint protocol.Endpoint, choice string) gj
 	return gjson.ParseBytes(body)
 }
 
-// translateStream returns the data of the events that a client gets.
-func translateStream(t *testing.T, endpoint protocol.Endpoint, choices ...string) (events []gjson.Result) {
+// encodeStream returns the text of a whole stream.
+func encodeStream(t *testing.T, endpoint protocol.Endpoint, choices ...string) (_ string, err error) {
 	translator := newTranslator(t, endpoint, "")
 	var output []byte
 	for _, choice := range choices {
-		var err error
-		output, err = translator.AppendEvents(output, gjson.Parse(choice))
-		require.NoError(t, err)
+		if output, err = translator.AppendEvents(output, gjson.Parse(choice)); err != nil {
+			return "", err
+		}
 	}
-	stream := string(translator.AppendStreamEnd(output)) + endpoint.GetAPI().StreamEnd
+	output, err = translator.AppendStreamEnd(output)
+	return string(output) + endpoint.GetAPI().StreamEnd, err
+}
+
+// translateStream returns the data of the events that a client gets.
+func translateStream(t *testing.T, endpoint protocol.Endpoint, choices ...string) (events []gjson.Result) {
+	stream, err := encodeStream(t, endpoint, choices...)
+	require.NoError(t, err)
 	for event := range strings.SplitSeq(strings.TrimSuffix(stream, "\n\n"), "\n\n") {
 		name, data, _ := strings.Cut(event, "\ndata: ")
 		require.True(t, json.Valid([]byte(data)) && !strings.ContainsAny(data, "\r\n"), event)
@@ -167,6 +174,8 @@ func TestEndsOfAnOutput(t *testing.T) {
 		translateChoice(t, messages, `{"finish_reason":"length",`+partialCall).Get("[stop_reason,content.0.input]").Raw)
 	_, err := newTranslator(t, messages, "").AppendResponse(nil, gjson.Parse(`{"finish_reason":"stop",`+partialCall))
 	require.ErrorContains(t, err, "not a JSON object")
+	_, err = encodeStream(t, messages, `{"finish_reason":"tool_calls",`+strings.Replace(partialCall, "message", "delta", 1))
+	require.ErrorContains(t, err, "not a JSON object")
 	require.JSONEq(t, `["stop_sequence","x"]`, translateChoice(t, messages, `{"finish_reason":"stop","stop_reason":"x"}`).
 		Get("[stop_reason,stop_sequence]").Raw)
 }
@@ -185,92 +194,53 @@ func TestInterruptedToolCalls(t *testing.T) {
 	events := translateStream(t, responses, fmt.Sprintf(start, 0), `{"delta":{"content":"a"}}`, rest)
 	require.JSONEq(t, `["{}","a"]`, events[len(events)-1].Get("response.output.[0.arguments,1.content.0.text]").Raw)
 
-	translator := newTranslator(t, responses, "")
-	for index := range 2 {
-		_, err := translator.AppendEvents(nil, gjson.Parse(fmt.Sprintf(start, index)))
-		require.NoError(t, err)
-	}
-	_, err := translator.AppendEvents(nil, gjson.Parse(rest))
-	require.ErrorContains(t, err, "continues a tool call")
+	_, err := encodeStream(t, responses, fmt.Sprintf(start, 0), rest, fmt.Sprintf(start, 1), rest)
+	require.ErrorContains(t, err, "not a JSON object")
 }
 
-// generateOutput returns a random output as the choice of a unary response, and as those of a stream.
-func generateOutput(random *rand.Rand) (unary string, deltas []string) {
-	quote := func(text string) string { return string(gjson.AppendJSONString(nil, text)) }
-	addDeltas := func(format string, fragments ...string) string {
-		for _, fragment := range fragments {
-			deltas = append(deltas, `{"delta":{`+fmt.Sprintf(format, quote(fragment))+"}}")
-		}
-		return quote(strings.Join(fragments, ""))
-	}
-	generateText := func() (fragments []string) {
-		for range random.IntN(4) {
-			fragments = append(fragments, []string{"a", " ", "\n\n", `"`, "\r", "é😀", "", "data: ", `\`}[random.IntN(9)])
-		}
-		return fragments
-	}
-	unary = `{"message":{"reasoning":` + addDeltas(`"reasoning":%s`, generateText()...)
-	unary += `,"content":` + addDeltas(`"content":%s`, generateText()...)
-	var calls []string
-	for index := range random.IntN(3) {
-		start := fmt.Sprintf(`{"index":%d,"id":"c%[1]d","function":{"name":"f"`, index)
-		deltas = append(deltas, `{"delta":{"tool_calls":[`+start+"}}]}}")
-		format := fmt.Sprintf(`"tool_calls":[{"index":%d,"function":{"arguments":%%s}}]`, index)
-		arguments := addDeltas(format, `{"a":`, quote(strings.Join(generateText(), "")), "}")
-		calls = append(calls, start+`,"arguments":`+arguments+"}}")
-	}
-	finish := `"finish_reason":"` + []string{"stop", "length", "content_filter"}[random.IntN(3)] + `"}`
-	return unary + `,"tool_calls":[` + strings.Join(calls, ",") + "]}," + finish, append(deltas, "{"+finish)
+func translateRequest(t *testing.T, endpoint protocol.Endpoint, body string) gjson.Result {
+	chat, _, err := translation.TranslateRequest(endpoint, []byte(body), nil)
+	require.NoError(t, err, body)
+	return gjson.ParseBytes(chat)
 }
 
-func TestStreamsAddUpToTheUnaryResponse(t *testing.T) {
-	for seed := range uint64(300) {
-		unary, deltas := generateOutput(rand.New(rand.NewPCG(seed, 0)))
+func TestOnlyTheFirstMessageHasTheSystemRole(t *testing.T) {
+	chat := translateRequest(t, messages, `{"system":"a","messages":[{"role":"system","content":"b"},
+		{"role":"user","content":"c"},{"role":"assistant","content":"d"},{"role":"system","content":"e"}]}`)
+	require.JSONEq(t, `[["system","user","assistant","user"],"e"]`, chat.Get("[messages.#.role,messages.3.content]").Raw)
+}
 
-		response, events := translateChoice(t, responses, unary), translateStream(t, responses, deltas...)
-		require.Equal(t, "response.created", events[0].Get("type").Str)
-		require.JSONEq(t, response.Raw, events[len(events)-1].Get("response").Raw, "seed %d", seed)
-		texts, doneCount := map[string]string{}, 0
-		for index, event := range events {
-			require.EqualValues(t, index, event.Get("sequence_number").Int())
-			texts[event.Get("item_id").Str] += event.Get("delta").Str
-			if event.Get("type").Str == "response.output_item.done" {
-				require.JSONEq(t, response.Get("output."+event.Get("output_index").Raw).Raw, event.Get("item").Raw)
-				doneCount++
-			}
-		}
-		require.EqualValues(t, response.Get("output.#").Int(), doneCount)
-		for _, item := range response.Get("output").Array() {
-			require.Equal(t, item.Get("content.0.text").Str+item.Get("arguments").Str, texts[item.Get("id").Str])
-		}
+func TestEmptyUserMessageEndsThePreviousAnswer(t *testing.T) {
+	chat := translateRequest(t, messages, `{"messages":[{"role":"assistant","content":"a"},{"role":"user","content":[]}]}`)
+	require.JSONEq(t, `{"messages":[{"role":"assistant","content":"a"},{"role":"user","content":""}]}`, chat.Raw)
+}
 
-		message, events := translateChoice(t, messages, unary), translateStream(t, messages, deltas...)
-		var eventTypes strings.Builder
-		clear(texts)
-		for _, event := range events {
-			eventTypes.WriteString(strings.TrimPrefix(event.Get("type").Str, "content_block_") + " ")
-			texts[event.Get("index").Raw] += event.Get("delta.[text,thinking,partial_json].0").Str
-		}
-		require.Regexp(t, "^message_start (start (delta )+stop )*message_delta message_stop $", eventTypes.String())
-		for index, block := range message.Get("content").Array() {
-			require.Equal(t, block.Get("text").Str+block.Get("thinking").Str+block.Get("input").Raw, texts[fmt.Sprint(index)])
-		}
-		require.Equal(t, message.Get("[stop_reason,usage]").Raw, events[len(events)-2].Get("[delta.stop_reason,usage]").Raw)
+func TestThinkingSetsTheSwitchOfEveryTemplate(t *testing.T) {
+	for fields, expected := range map[string]string{
+		`"thinking":{"type":"disabled"}`:                               `{"enable_thinking":false,"thinking":false}`,
+		`"thinking":{"type":"enabled"},"chat_template_kwargs":{"a":1}`: `{"enable_thinking":true,"thinking":true,"a":1}`,
+		`"chat_template_kwargs":{ },"thinking":{"type":"adaptive"}`:    `{"enable_thinking":true,"thinking":true}`,
+	} {
+		chat := translateRequest(t, messages, string(formatRequest(messages, ","+fields)))
+		require.JSONEq(t, expected, chat.Get("chat_template_kwargs").Raw)
 	}
 }
 
 func TestResponseRepeatsFieldsOnOneLineAndWithinALimit(t *testing.T) {
 	translator := newTranslator(t, responses, ",\"metadata\":{\r\n\"a\":\"b\"},\"instructions\":\""+
 		strings.Repeat("a", 1<<20)+`"`)
-	output := string(translator.AppendStreamEnd(nil))
+	events, err := translator.AppendStreamEnd(nil)
+	require.NoError(t, err)
+	output := string(events)
 	require.Contains(t, output, `"metadata":{"a":"b"}`)
 	require.NotContains(t, output, "instructions")
 }
 
 func FuzzTranslationYieldsValidJSON(f *testing.F) {
-	unary, _ := generateOutput(rand.New(rand.NewPCG(3, 0)))
 	for endpoint, body := range conversations {
-		f.Add(endpoint == responses, body, unary)
+		for seed := range uint64(8) {
+			f.Add(endpoint == responses, body, generateOutput(rand.New(rand.NewPCG(seed, 0))).unary)
+		}
 	}
 	f.Fuzz(func(t *testing.T, isResponses bool, body, choice string) {
 		if !json.Valid([]byte(body)) || !gjson.Parse(body).IsObject() || !json.Valid([]byte(choice)) {
@@ -286,6 +256,10 @@ func FuzzTranslationYieldsValidJSON(f *testing.F) {
 		if response, err := translator.AppendResponse(nil, gjson.Parse(choice)); err == nil {
 			require.True(t, json.Valid(response), "%s", response)
 		}
-		translateStream(t, endpoint, strings.Replace(strings.ReplaceAll(choice, "arguments", "a"), "message", "delta", 1))
+		require.Nil(t, translation.CheckRequest(endpoint, []byte(body)))
+		delta := strings.Replace(choice, "message", "delta", 1)
+		if _, err := encodeStream(t, endpoint, delta, delta); err == nil {
+			translateStream(t, endpoint, delta, delta)
+		}
 	})
 }

@@ -6,6 +6,7 @@ import { test } from "node:test";
 import { createAnthropic } from "@ai-sdk/anthropic";
 import { createOpenAI } from "@ai-sdk/openai";
 import Anthropic from "@anthropic-ai/sdk";
+import { betaZodTool } from "@anthropic-ai/sdk/helpers/beta/zod";
 import { generateText, Output, stepCountIs, streamText, tool } from "ai";
 import OpenAI from "openai";
 import { z } from "zod";
@@ -177,6 +178,44 @@ test("the official SDKs collect reasoning and tool calls, and send them back", s
     ],
   });
   assert.deepEqual([reply.stop_reason, reply.content], ["end_turn", [{ type: "text", text: "sum 42" }]]);
+});
+
+test("the default tool loop of every SDK runs four turns", scripted, async () => {
+  const [name, inputSchema] = ["step", z.object({ a: z.number() })];
+  /** @param {{ a: number }} input */
+  const run = ({ a }) => `r${a}`;
+  /** The server ends with the results, and the count of the turns whose reasoning came back. */
+  const [withReasoning, withoutReasoning] = ["[r0 r1 r2] 3", "[r0 r1 r2] 0"];
+  const messages = [{ role: /** @type {const} */ ("user"), content: "think" }];
+  for (const stream of [false, true]) {
+    const tools = [betaZodTool({ name, description: "d", inputSchema, run })];
+    const message = await anthropic.beta.messages.toolRunner({ model, max_tokens: 99, messages, tools, stream });
+    assert.deepEqual(message.content, [{ type: "text", text: withReasoning }]);
+  }
+
+  const parameters = { type: "object", properties: { a: { type: "number" } } };
+  const definition = { name, description: "d", parameters, parse: JSON.parse, function: run };
+  const chat = { model, messages, tools: [{ type: /** @type {const} */ ("function"), function: definition }] };
+  const completions = openai.chat.completions;
+  for (const runner of [completions.runTools(chat), completions.runTools({ ...chat, stream: true })]) {
+    assert.match((await runner.finalContent()) ?? "", /^\[r0 r1 r2\]/);
+  }
+
+  const loop = {
+    tools: { step: tool({ inputSchema, execute: async (input) => run(input) }) },
+    stopWhen: stepCountIs(4),
+  };
+  for (const generate of [generateText, streamText]) {
+    /** @param {Parameters<typeof generateText>[0]["model"]} model @param {string} prompt */
+    const runLoop = async (model, prompt, providerOptions = {}) =>
+      (await generate({ ...loop, model, prompt, providerOptions })).text;
+    assert.equal(await runLoop(providers.anthropic(model), "think"), withReasoning);
+    assert.equal(await runLoop(providers.openai(model), "call"), withoutReasoning);
+    assert.equal(await runLoop(providers.openai.chat(model), "think"), withoutReasoning);
+    assert.equal(await runLoop(providers.openai(model), "think", { openai: { store: false } }), withoutReasoning);
+  }
+  // By default that provider sends only the ID of a reasoning item, which needs stored state.
+  await assert.rejects(generateText({ ...loop, model: providers.openai(model), prompt: "think" }), /store: false/);
 });
 
 test("every client skips the keepalives of a long wait for the first token", scripted, async () => {
