@@ -47,6 +47,8 @@ type dialect interface {
 type chatRequest struct {
 	fields   []chatField
 	messages []chatMessage
+	// isCheckOnly says that the chat is not encoded. It then keeps only the role of its last message.
+	isCheckOnly bool
 	// thinkingSwitch is the JSON of a boolean for the chat template, or "".
 	thinkingSwitch string
 	// err is the first refusal. field is the top-level field that is being read.
@@ -92,7 +94,7 @@ func readRequest(endpoint protocol.Endpoint, body []byte, isExtraField func(stri
 		source = newResponsesDialect(t)
 	}
 	t.encoder = source
-	chat := new(chatRequest)
+	chat := &chatRequest{isCheckOnly: isExtraField == nil}
 	var prompt, system gjson.Result
 	for key, value := range gjson.Parse(unsafe.String(unsafe.SliceData(body), len(body))).ForEach {
 		if value.Type == gjson.Null {
@@ -111,14 +113,14 @@ func readRequest(endpoint protocol.Endpoint, body []byte, isExtraField func(stri
 			chat.setField("max_tokens", value.Raw)
 		case slices.Contains(api.StatefulFields, name) && (value.Type == gjson.False || value.Raw == "[]"):
 		case source.readField(chat, name, value), slices.Contains(droppedFields, name):
-		case slices.Contains(copiedFields, name), isExtraField != nil && isExtraField(name):
+		case slices.Contains(copiedFields, name), !chat.isCheckOnly && isExtraField(name):
 			chat.setField(name, value.Raw)
-		case isExtraField != nil:
+		case !chat.isCheckOnly:
 			chat.refuse("is not supported in %s", api.Path)
 		}
 		if chat.err != nil {
 			return chat, nil
-		} else if isExtraField != nil {
+		} else if !chat.isCheckOnly {
 			source.recordField(key.Str, value)
 		}
 	}
@@ -205,14 +207,22 @@ func (c *chatRequest) setField(name, value string) {
 // getMessage returns the last message, after adding one unless that has role. Chat templates expect roles to alternate.
 func (c *chatRequest) getMessage(role string) *chatMessage {
 	if len(c.messages) == 0 || c.messages[len(c.messages)-1].role != role {
-		c.messages = append(c.messages, chatMessage{role: role})
+		c.addMessage(chatMessage{role: role})
 	}
 	return &c.messages[len(c.messages)-1]
 }
 
+func (c *chatRequest) addMessage(message chatMessage) {
+	if c.isCheckOnly {
+		c.messages = c.messages[:0]
+	}
+	c.messages = append(c.messages, message)
+}
+
 func (c *chatRequest) addPart(role string, part chatPart) {
-	message := c.getMessage(role)
-	message.parts = append(message.parts, part)
+	if message := c.getMessage(role); !c.isCheckOnly {
+		message.parts = append(message.parts, part)
+	}
 }
 
 // addContent takes a string or an array of blocks. addBlock, unless nil, gets the blocks other than text.
@@ -238,8 +248,9 @@ func (c *chatRequest) addContent(role string, content gjson.Result, addBlock fun
 
 // addReasoning takes a JSON string.
 func (c *chatRequest) addReasoning(text string) {
-	message := c.getMessage("assistant")
-	message.reasoning = append(message.reasoning, text[1:len(text)-1])
+	if message := c.getMessage("assistant"); !c.isCheckOnly {
+		message.reasoning = append(message.reasoning, text[1:len(text)-1])
+	}
 }
 
 // addToolCall takes JSON strings.
@@ -247,14 +258,15 @@ func (c *chatRequest) addToolCall(id, name, arguments string) {
 	if arguments == `""` { // The servers parse them for the template.
 		arguments = `"{}"`
 	}
-	message := c.getMessage("assistant")
-	message.toolCalls = append(message.toolCalls,
-		`{"id":`+id+`,"type":"function","function":{"name":`+name+`,"arguments":`+arguments+`}}`)
+	if message := c.getMessage("assistant"); !c.isCheckOnly {
+		message.toolCalls = append(message.toolCalls,
+			`{"id":`+id+`,"type":"function","function":{"name":`+name+`,"arguments":`+arguments+`}}`)
+	}
 }
 
 // addToolResult takes the JSON string of a call's ID. content may be absent.
 func (c *chatRequest) addToolResult(id string, content gjson.Result, addBlock func(string, gjson.Result)) {
-	c.messages = append(c.messages, chatMessage{role: "tool", toolCallID: id})
+	c.addMessage(chatMessage{role: "tool", toolCallID: id})
 	if content.Type != gjson.Null {
 		c.addContent("tool", content, addBlock)
 	}
