@@ -42,6 +42,11 @@ type health struct {
 	checkStart protocol.Time
 	// probeError is set from a failed probe, a failed health check or a hang, until the server is learned again.
 	probeError error
+	// mayResume says that only failed health checks have withdrawn a learned server. They passed again at recoveredAt.
+	mayResume   bool
+	recoveredAt protocol.Time
+	// isLearningDue says that the next probe learns the server, although the worker is available.
+	isLearningDue bool
 	// problem is why the worker is unavailable, or nil.
 	problem error
 	// withdrawnAt is when problem was last nil.
@@ -188,7 +193,18 @@ func (b *Backend) checkTimeouts(now protocol.Time, host *core.Host) {
 	b.failLongPrompts(now)
 	b.failHungCalls(now, host)
 	b.closeLostCalls(now)
+	b.resumeFullServer()
 	b.updateAvailability(now, host)
+}
+
+// resumeFullServer ends an outage of the health checks that jobs in all slots have survived. No probe can run beside
+// them, and a withdrawn worker preempts none. Their progress shows that the server has not restarted.
+func (b *Backend) resumeFullServer() {
+	if !b.mayResume || b.checkError != nil || !errors.Is(b.probeError, errStarting) || b.hasProbeSlot ||
+		b.lastJobProgress <= b.recoveredAt || b.countUsedSlots() < b.serverSlots {
+		return
+	}
+	b.probeError, b.isLearningDue = nil, true
 }
 
 // mayBeLoading reports whether the server could be loading its model without showing it: it has been
@@ -299,10 +315,12 @@ func (b *Backend) runHealthChecks(ctx context.Context) {
 		b.driver.Update(func(now protocol.Time, host *core.Host) {
 			b.checkStart = 0
 			if failureCount >= checkFailureLimit || errors.Is(err, errWrongModel) {
+				b.mayResume = !errors.Is(err, errWrongModel) &&
+					(b.probeError == nil || b.mayResume && errors.Is(b.probeError, errStarting))
 				b.checkError = err
 				b.probeError = errStarting
 			} else if err == nil && b.checkError != nil {
-				b.checkError = nil
+				b.checkError, b.recoveredAt = nil, now
 				b.wakeProbes()
 			}
 			b.updateAvailability(now, host)

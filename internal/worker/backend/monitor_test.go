@@ -252,3 +252,34 @@ func TestUnansweredHealthCheckOnlyRequestsAProbe(t *testing.T) {
 	server.isFrozen.Store(true)
 	f.waitForHealth(protocol.WorkerUnhealthy)
 }
+
+func TestFullServerResumesAfterFailedHealthChecks(t *testing.T) {
+	t.Parallel()
+	var isFailing atomic.Bool
+	var probeCount atomic.Int64
+	f := startFixture(t, startMock(t, func(writer http.ResponseWriter, request *http.Request) {
+		for readBody(request); request.Context().Err() == nil; time.Sleep(5 * time.Millisecond) {
+			writeFlushed(writer, tokenEvent)
+		}
+	}, map[string]http.HandlerFunc{
+		"/health": func(writer http.ResponseWriter, _ *http.Request) {
+			if isFailing.Load() {
+				writer.WriteHeader(http.StatusServiceUnavailable)
+			}
+		},
+		probeRoute: func(writer http.ResponseWriter, _ *http.Request) {
+			probeCount.Add(1)
+			writeFlushed(writer, "{}")
+		},
+	}), 1, 0)
+	id := f.submitRequest(protocol.EndpointChatCompletions, `{"stream":true}`)
+	f.waitUntil("the first token", func() bool { return f.replies.Streams[id] != "" })
+	learnedProfile, learnedCount := f.backend.profile.Load(), probeCount.Load()
+	isFailing.Store(true)
+	f.waitForHealth(protocol.WorkerUnhealthy)
+	isFailing.Store(false)
+	f.waitForHealth(protocol.WorkerHealthy)
+	require.Equal(t, learnedCount, probeCount.Load(), "the stream still has the only slot")
+	f.cancelRequest(id)
+	f.waitUntil("a new profile", func() bool { return f.backend.profile.Load() != learnedProfile })
+}

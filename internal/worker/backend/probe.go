@@ -83,13 +83,13 @@ func (b *Backend) isEngineIdle(now protocol.Time) bool {
 // beginProbe takes the function that ends the probe.
 func (b *Backend) beginProbe(cancel context.CancelFunc) (isStarted, mustLearn bool) {
 	b.driver.Update(func(now protocol.Time, host *core.Host) {
-		mustLearn = b.probeError != nil
+		mustLearn = b.probeError != nil || b.isLearningDue
 		isDue := b.isProbeRequested || mustLearn && b.checkError == nil
 		isStarted = b.hasProbeSlot || isDue && b.mayStartProbe(now) && host.ReserveSlot(b.worker)
 		if isStarted {
 			b.hasProbeSlot = true
-		} else if isDue && !mustLearn && now >= b.nextProbe && b.isEngineIdle(now) {
-			isStarted = true
+		} else if b.isProbeRequested && b.probeError == nil && now >= b.nextProbe && b.isEngineIdle(now) {
+			isStarted, mustLearn = true, false
 			b.cancelExtraProbe = cancel
 		}
 		if isStarted {
@@ -104,7 +104,7 @@ func (b *Backend) endProbe(err error, hasLearned bool) {
 	b.driver.Update(func(now protocol.Time, host *core.Host) {
 		switch {
 		case err == nil && hasLearned:
-			b.probeError = nil
+			b.probeError, b.isLearningDue = nil, false
 		case err == nil, b.cancelExtraProbe != nil && errors.Is(err, context.Canceled):
 		case isOverloadStatus(getProbeStatus(err)) && b.isWorkingSince(b.probeStart):
 			// A full server refuses the probe because of the jobs that it runs.
