@@ -174,7 +174,11 @@ func TestEndsOfAnOutput(t *testing.T) {
 		translateChoice(t, messages, `{"finish_reason":"length",`+partialCall).Get("[stop_reason,content.0.input]").Raw)
 	_, err := newTranslator(t, messages, "").AppendResponse(nil, gjson.Parse(`{"finish_reason":"stop",`+partialCall))
 	require.ErrorContains(t, err, "not a JSON object")
-	_, err = encodeStream(t, messages, `{"finish_reason":"tool_calls",`+strings.Replace(partialCall, "message", "delta", 1))
+	_, err = encodeStream(
+		t,
+		messages,
+		`{"finish_reason":"tool_calls",`+strings.Replace(partialCall, "message", "delta", 1),
+	)
 	require.ErrorContains(t, err, "not a JSON object")
 	require.JSONEq(t, `["stop_sequence","x"]`, translateChoice(t, messages, `{"finish_reason":"stop","stop_reason":"x"}`).
 		Get("[stop_reason,stop_sequence]").Raw)
