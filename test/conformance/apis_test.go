@@ -235,7 +235,7 @@ func TestLlamaCppCallsToolsInBothAPIs(t *testing.T) {
 		workerFlags: []string{"--cancel-delay", "100ms"},
 	})
 	const schema = `{"type":"object","properties":{"color":{"enum":["red"]}},"required":["color"]}`
-	const responsesFields = `"input":"a","max_output_tokens":200,"tool_choice":"required","parallel_tool_calls":false,` +
+	const responsesFields = `"input":"a","max_output_tokens":200,"tool_choice":"required",` +
 		`"tools":[{"type":"function","name":"f","strict":true,"parameters":` + schema + "}]"
 	_, body := c.sendTranslated(responsesPath, responsesFields, uuid.NewString(), false)
 	require.JSONEq(t, `{"color":"red"}`, gjson.Get(body, `output.#(name=="f").arguments`).Str, body)
@@ -243,11 +243,14 @@ func TestLlamaCppCallsToolsInBothAPIs(t *testing.T) {
 	_, terminal, _ := strings.Cut(body, "event: response.incomplete\ndata: ")
 	require.JSONEq(t, `{"color":"red"}`, gjson.Get(terminal, `response.output.#(name=="f").arguments`).Str, body)
 	_, body = c.sendTranslated(messagesPath, greeting+`"max_tokens":200,"tools":[{"name":"f","input_schema":`+schema+
-		`}],"tool_choice":{"type":"any","disable_parallel_tool_use":true}`, uuid.NewString(), false)
+		`}],"tool_choice":{"type":"any"}`, uuid.NewString(), false)
 	require.JSONEq(
 		t,
 		`["max_tokens",{"color":"red"}]`,
 		gjson.Get(body, `[stop_reason,content.#(name=="f").input]`).Raw,
 		body,
 	)
+	// With this template, the server repeats its call whatever the request says.
+	_, body = c.sendTranslated(responsesPath, responsesFields+`,"parallel_tool_calls":false`, uuid.NewString(), false)
+	require.Equal(t, "invalid_output", gjson.Get(body, "error.code").Str, body)
 }

@@ -53,7 +53,9 @@ func TestOllamaGetsNoFatalSamplingField(t *testing.T) {
 	}
 	_, err := rewriteFields(`"frequency_penalty":3e38`)
 	require.ErrorContains(t, err, "frequency_penalty")
-	request, err := rewriteFields(`"temperature":1e-39,"repeat_penalty":0`)
+	_, err = rewriteFields(`"repeat_penalty":0`)
+	require.ErrorContains(t, err, "would ignore")
+	request, err := rewriteFields(`"temperature":1e-39`)
 	require.NoError(t, err)
 	require.Contains(t, string(request.body), `"temperature":0}`)
 }
