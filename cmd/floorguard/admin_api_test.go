@@ -23,7 +23,7 @@ func TestAdminAPIRefusesRequestsThatItWouldMisread(t *testing.T) {
 		{http.MethodGet, "/v1/status?tenant=acme", "accepts summary", http.StatusBadRequest},
 		{http.MethodGet, "/v1/status?summary=1", "true or false", http.StatusBadRequest},
 		{http.MethodGet, "/v1/activity?windows=1&windows=2", "more than once", http.StatusBadRequest},
-		{http.MethodGet, "/v1/keys?tenant=acme", "accepts none", http.StatusBadRequest},
+		{http.MethodGet, "/v1/keys?tenant=acme", "accepts after", http.StatusBadRequest},
 		{http.MethodGet, "/v1/audit/groups/0/verify?from=1", "accepts none", http.StatusBadRequest},
 		{http.MethodPost, "/v1/apply?dry_run=true", "accepts none", http.StatusBadRequest},
 		{http.MethodPost, "/v1/apply", "POST /v1/fencing-tokens", http.StatusPreconditionRequired},

@@ -50,7 +50,7 @@ func TestCertificatesExpireAndRenewUnderLoad(t *testing.T) {
 	time.Sleep(time.Until(expiry))
 	status := c.waitForStatus(func(status admin.Status) bool {
 		return slices.ContainsFunc(status.Workers, func(worker admin.WorkerStatus) bool {
-			return worker.Name == "worker-1" && worker.State == "lost"
+			return worker.Name == "worker-1" && worker.State == "offline"
 		})
 	})
 	load.waitForCompletions(t, 50)

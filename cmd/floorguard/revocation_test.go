@@ -62,7 +62,7 @@ func TestRevocationClosesOpenConnectionsAndSurvivesARestart(t *testing.T) {
 
 	c.requireSuccess("cert", "revoke", "--name", "worker-1")
 	c.requireSuccess("cert", "revoke", "--name", "learner-1")
-	leader := c.waitForStatus(hasWorkerState("worker-1", "lost")).Control.Leader
+	leader := c.waitForStatus(hasWorkerState("worker-1", "offline")).Control.Leader
 	c.requireSuccess("cert", "revoke", "--name", leader)
 	status := c.waitForStatus(func(status admin.Status) bool {
 		return status.Learners[0].State == admin.NodeDown &&
@@ -116,4 +116,16 @@ func TestLimitedCertificateRegistersOnlyItsWorkers(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, isWarned, strings.Contains(string(output), "warning: no guard had a connection"), "%s", output)
 	}
+}
+
+func TestRegisteredWorkerLosesItsLeaseWithANarrowerCertificate(t *testing.T) {
+	t.Parallel()
+	c := startDev(t, t.TempDir(), "--guards", "1", "--gateways", "1", "--workers", "2")
+	for name, model := range map[string]string{"worker-1": "other", "worker-2": "sim"} {
+		c.requireSuccess("cert", "revoke", "--name", name)
+		c.requireSuccess("cert", "issue", "--role", "worker", "--name", name, "--models", model)
+	}
+	c.waitForStatus(func(status admin.Status) bool {
+		return hasWorkerState("worker-1", "lost")(status) && hasWorkerState("worker-2", "live")(status)
+	})
 }

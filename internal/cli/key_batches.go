@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
@@ -15,7 +14,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/floorguard/floorguard/internal/guard/admin"
-	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 const (
@@ -72,8 +70,9 @@ func newKeyImportCommand() *cobra.Command {
 		Use:   "import -f FILE",
 		Short: "Import existing API keys by their hashes",
 		Long: `Import API keys that another system has issued. FILE is CSV with a header row: tenant, sha256 (the
-hexadecimal hash of the whole key), and optionally label and expires (RFC 3339). A repeated import
-adds only the missing keys, and a revoked key stays revoked.`,
+hexadecimal hash of the whole key), and optionally label and expires (RFC 3339 or SQL, by default
+in UTC). Commas, semicolons or tabs separate the fields. A repeated import adds only the missing
+keys, and a revoked key stays revoked.`,
 		Example: "  floorguard key import -f keys.csv",
 	}
 	path := command.Flags().StringP("file", "f", "", "CSV `file`, or - for standard input (required)")
@@ -114,65 +113,4 @@ func loadKeyHashes(path string, input io.Reader) ([]admin.KeyHash, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return hashes, nil
-}
-
-// readKeyHashes validates every row. Its errors quote no field, because one may be a secret instead of its hash.
-func readKeyHashes(input io.Reader) (hashes []admin.KeyHash, err error) {
-	reader := csv.NewReader(input)
-	header, err := reader.Read()
-	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
-	}
-	if len(header) > 0 {
-		header[0] = strings.TrimPrefix(header[0], "\ufeff")
-	}
-	knownCount := 0
-	for _, name := range []string{"tenant", "sha256", "label", "expires"} {
-		if slices.Contains(header, name) {
-			knownCount++
-		}
-	}
-	if knownCount != len(header) || !slices.Contains(header, "tenant") || !slices.Contains(header, "sha256") {
-		return nil, errors.New("line 1: expected the columns tenant and sha256, and optionally label and expires")
-	}
-	linesByHash := map[string]int{}
-	for {
-		row, err := reader.Read()
-		if errors.Is(err, io.EOF) {
-			return hashes, nil
-		} else if err != nil {
-			return nil, err
-		}
-		line, _ := reader.FieldPos(0)
-		hash, err := parseKeyHash(header, row)
-		switch {
-		case err != nil:
-			return nil, fmt.Errorf("line %d: %w", line, err)
-		case linesByHash[hash.SHA256] != 0:
-			return nil, fmt.Errorf("line %d: sha256 is that of line %d", line, linesByHash[hash.SHA256])
-		case len(hashes) == maxKeysPerCommand:
-			return nil, fmt.Errorf("over %d keys; split the file", maxKeysPerCommand)
-		}
-		hashes, linesByHash[hash.SHA256] = append(hashes, hash), line
-	}
-}
-
-func parseKeyHash(header, row []string) (hash admin.KeyHash, err error) {
-	for index, value := range row {
-		switch header[index] {
-		case "tenant":
-			hash.Tenant = value
-		case "sha256":
-			hash.SHA256 = strings.ToLower(value)
-		case "label":
-			hash.Label = value
-		case "expires":
-			if hash.Expires, err = time.Parse(time.RFC3339, value); value != "" && err != nil {
-				return hash, errors.New("expires must be empty or a time such as 2027-02-01T00:00:00Z")
-			}
-			hash.Expires = protocol.ClampTime(hash.Expires)
-		}
-	}
-	_, err = hash.Parse()
-	return hash, err
 }

@@ -97,7 +97,11 @@ func listShortfallCells(contract admin.ContractShortfall) []any {
 }
 
 func formatZoneVerdict(report *admin.ZoneReport) string {
-	return "Survives the loss of a zone: " + joinReason(string(report.SurvivesZoneLoss), report.ZoneReason)
+	reason := report.ZoneReason
+	if report.SurvivesZoneLoss == admin.VerdictYes {
+		reason = "the workers and guards do; unknown for gateways and the result store, which have no zones"
+	}
+	return "Survives the loss of a zone: " + joinReason(string(report.SurvivesZoneLoss), reason)
 }
 
 func printZones(output io.Writer, zones []admin.ZoneStatus) error {

@@ -32,6 +32,8 @@ const (
 	// requestIDSuffix follows a shard's name in the directory of its request ID archive.
 	requestIDSuffix = "-ids"
 	fetchTimeout    = time.Second
+	// catalogTransferTimeout replaces fetchTimeout once a peer has answered. It allows 20 Mbit/s for the largest catalog.
+	catalogTransferTimeout = 30 * time.Second
 )
 
 // identity is the file that says which cluster and member a data directory belongs to, and
@@ -243,7 +245,7 @@ func (i *identity) adoptClusterID(config *Config) error {
 
 // fetchCatalog returns the newest catalog that the guards at addresses have, or an empty one.
 func fetchCatalog(ctx context.Context, endpoint *transport.Endpoint, addresses []string) *catalog.Catalog {
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	ctx, cancel := context.WithTimeout(ctx, catalogTransferTimeout)
 	defer cancel()
 	results := make(chan *catalog.Catalog)
 	for _, address := range addresses {
@@ -259,7 +261,9 @@ func fetchCatalog(ctx context.Context, endpoint *transport.Endpoint, addresses [
 }
 
 func fetchCatalogFrom(ctx context.Context, endpoint *transport.Endpoint, address string) *catalog.Catalog {
-	conn, err := endpoint.Dial(ctx, address, pki.RoleGuard)
+	dialContext, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	conn, err := endpoint.Dial(dialContext, address, pki.RoleGuard)
 	if err != nil {
 		return nil
 	}

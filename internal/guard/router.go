@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"errors"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/guard/routing"
@@ -8,6 +9,7 @@ import (
 	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/net/transport"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 // router connects a routing.Server to the network, and is its routing.ServerProcess.
@@ -39,10 +41,13 @@ func newRouter(node *Node) *router {
 func (r *router) serveConn(conn *transport.Conn) {
 	connection := r.AddConnection(&acceptedConn{relayConn{Conn: conn}}, conn.Peer, conn.PeerIncarnation)
 	defer r.RemoveConnection(connection)
-	limits := conn.GetPeerLimits()
+	limits := workerLimits{conn.GetPeerLimits(), map[protocol.Incarnation]bool{}}
+	getCatalog := func() (*catalog.Catalog, bool) { return r.node.GetCatalog(), r.node.IsCatalogFresh() }
 	handle := func(frame protocol.Frame, payload []byte) error {
-		err := checkWorkerLimits(limits, frame, payload)
-		if err == nil {
+		err := limits.checkFrame(frame, payload, getCatalog)
+		if errors.Is(err, errUncheckedWorker) {
+			return nil
+		} else if err == nil {
 			err = r.HandleFrame(connection, frame, payload)
 		}
 		if err != nil {

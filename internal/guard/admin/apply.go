@@ -42,7 +42,7 @@ func (s *server) applyTenants(ctx context.Context, r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	command = enforceSurvival(enforceDecisionCapacity(command, s.node.GetDecisionCapacity))
+	command = control.PrecedeBoundaryPlans(enforceSurvival(enforceDecisionCapacity(command, s.node.GetDecisionCapacity)))
 	var before, after *catalog.Catalog
 	if body.DryRun {
 		before = s.node.GetCatalog()
@@ -68,6 +68,7 @@ func (s *server) buildApplyResult(
 	body ApplyRequest,
 	before, after *catalog.Catalog,
 ) ApplyResult {
+	before, after = control.RemoveBoundaryPlans(before, after.Time), control.RemoveBoundaryPlans(after, after.Time)
 	warnings := append(listWarnings(body, after), listModelWarnings(before, after)...)
 	return ApplyResult{Changes: listChanges(before, after), Warnings: warnings,
 		EffectiveWindow: int64(after.Plans.GetLatest().From), Time: after.Time.UTC(),
@@ -103,7 +104,7 @@ func buildApplyCommand(body ApplyRequest, gateways []guard.GatewayContact) (cont
 			specs[index].Contracts = append(specs[index].Contracts, spec)
 		}
 	}
-	return func(current *catalog.Catalog, change *catalog.Change) error {
+	return control.PrecedeBoundaryPlans(func(current *catalog.Catalog, change *catalog.Change) error {
 		settings := catalog.Settings{
 			RequestTimeout:     cmp.Or(body.Settings.RequestTimeout, current.Settings.RequestTimeout),
 			QueueTimeout:       cmp.Or(body.Settings.QueueTimeout, current.Settings.QueueTimeout),
@@ -136,7 +137,7 @@ func buildApplyCommand(body ApplyRequest, gateways []guard.GatewayContact) (cont
 			return err
 		}
 		return checkGatewayMemory(current, after, gateways)
-	}, nil
+	}), nil
 }
 
 // listWarnings reports thin headroom, and what exists in the cluster although the request omits it.

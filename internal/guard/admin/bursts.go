@@ -45,20 +45,16 @@ func findWorstBurstLoad(model catalog.Model, plan *catalog.Plan) (worst burstLoa
 	return worst
 }
 
-// checkBursts refuses a change that creates or raises an excess. In a shortfall the model's usual capacity is unknown.
+// checkBursts refuses a change that creates or raises an excess.
 func checkBursts(before, after *catalog.Catalog) error {
-	previous, peak := control.BuildPeakPlan(before, catalog.NoWindow), control.BuildPeakPlan(after, catalog.NoWindow)
-	floorSums := catalog.SumFloors(peak.Contracts)
-	for _, model := range after.Models {
-		if !floorSums[model.ID].Fits(model.GetCapacity()) {
-			continue
-		}
-		load := findWorstBurstLoad(model, peak)
-		if load.getExcess() > findWorstBurstLoad(model, previous).getExcess() {
+	return control.CheckPeriods(before, after, func(model *catalog.Model, earlier, later []catalog.Contract) error {
+		load := findWorstBurstLoad(*model, &catalog.Plan{Contracts: later})
+		if load.getExcess() > 0 &&
+			load.getExcess() > findWorstBurstLoad(*model, &catalog.Plan{Contracts: earlier}).getExcess() {
 			return fmt.Errorf("model %q: if all contracts burst at once, %d conforming requests can be due within %d ms, "+
 				"and at most %d can start; set a lower burst or a longer deadline_ms, or add workers",
 				model.Name, load.dueCount, load.interval.Milliseconds(), load.startCount)
 		}
-	}
-	return nil
+		return nil
+	})
 }

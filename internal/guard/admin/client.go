@@ -235,9 +235,18 @@ func (c *Client) ImportKeys(ctx context.Context, kind KeyKind, hashes []KeyHash)
 
 // ListKeys returns all keys of a kind, including revoked ones.
 func (c *Client) ListKeys(ctx context.Context, kind KeyKind) ([]Key, error) {
-	var keys []Key
-	err := c.sendWithRetries(ctx, apiCall{method: http.MethodGet, path: "/v1/" + string(kind), result: &keys})
-	return keys, err
+	keys, path := []Key{}, "/v1/"+string(kind)
+	for after := uint64(0); ; after = keys[len(keys)-1].ID {
+		var page []Key
+		err := c.sendWithRetries(ctx,
+			apiCall{method: http.MethodGet, path: fmt.Sprintf("%s?after=%d", path, after), result: &page})
+		if failure, isAnswer := errors.AsType[*Error](err); isAnswer && failure.StatusCode == http.StatusBadRequest {
+			err = c.sendWithRetries(ctx, apiCall{method: http.MethodGet, path: path, result: &page}) // A guard of 0.4.0.
+			return page, err
+		} else if keys = append(keys, page...); err != nil || len(page) < keysPerPage {
+			return keys, err
+		}
+	}
 }
 
 // RevokeKey revokes a key of the given kind.

@@ -16,32 +16,24 @@ func countUnprotectedSlots(budget *catalog.SlotBudget, contract *catalog.Contrac
 }
 
 // checkConcurrency refuses a change that creates or raises a max_concurrency beyond its contract's protected slots.
-// In a shortfall the model's usual slots are unknown.
 func checkConcurrency(before, after *catalog.Catalog) error {
-	previous, peak := control.BuildPeakPlan(before, catalog.NoWindow), control.BuildPeakPlan(after, catalog.NoWindow)
-	floorSums := catalog.SumFloors(peak.Contracts)
-	for _, model := range after.Models {
-		if !floorSums[model.ID].Fits(model.GetCapacity()) {
-			continue
-		}
-		previousBudget := catalog.NewSlotBudget(&model, previous.Contracts)
-		budget := catalog.NewSlotBudget(&model, peak.Contracts)
-		for index := range peak.Contracts {
-			contract := &peak.Contracts[index]
-			if contract.Model != model.ID {
+	return control.CheckPeriods(before, after, func(model *catalog.Model, earlier, later []catalog.Contract) error {
+		previous := catalog.Plan{Contracts: earlier}
+		previousBudget, budget := catalog.NewSlotBudget(model, earlier), catalog.NewSlotBudget(model, later)
+		for index := range later {
+			contract := &later[index]
+			count := countUnprotectedSlots(&budget, contract)
+			if count == 0 {
 				continue
 			}
-			var previousCount uint32
-			if found := previous.FindContract(contract.Tenant, contract.Model); found != nil {
-				previousCount = countUnprotectedSlots(&previousBudget, found)
-			}
-			if count := countUnprotectedSlots(&budget, contract); count > previousCount {
+			if found := previous.FindContract(contract.Tenant, contract.Model); found == nil ||
+				count > countUnprotectedSlots(&previousBudget, found) {
 				return fmt.Errorf("tenant %q, model %q: max_concurrency is %d, but the other contracts leave it %d of the "+
 					"%d slots; lower it, apply that contract again without it, or add workers",
 					after.GetTenant(contract.Tenant).Name, model.Name, contract.MaxConcurrency,
 					contract.MaxConcurrency-count, model.LiveSlots)
 			}
 		}
-	}
-	return nil
+		return nil
+	})
 }

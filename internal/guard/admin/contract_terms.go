@@ -53,10 +53,7 @@ func listContractFields(contract *catalog.Contract) []field {
 	if contract == nil {
 		return nil
 	}
-	var floorBytesPerSecond any = "unlimited"
-	if rate, isLimiting := allowance.GetByteRate(contract); isLimiting {
-		floorBytesPerSecond = rate
-	}
+	floorBytesPerSecond, _ := allowance.GetByteRate(contract)
 	var overflow any
 	if contract.RejectsOverflow || contract.IsTokenFloor() {
 		overflow = contract.GetOverflowName()

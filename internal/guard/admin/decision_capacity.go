@@ -5,21 +5,32 @@ import (
 	"fmt"
 
 	"github.com/floorguard/floorguard/internal/guard/control"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 // capacityGetter is guard.Node.GetDecisionCapacity.
 type capacityGetter func(*catalog.Shard) uint64
 
-// sumShardFloors returns each shard's floors in requests a second, with those that start later. A moving tenant
-// counts on its target.
+// getShardFloor returns a contract's shard, and its floor in requests a second. A moving tenant counts on its target.
+func getShardFloor(current *catalog.Catalog, contract *catalog.Contract) (protocol.ShardID, catalog.Rates) {
+	owners := current.ListOwners(current.GetTenant(contract.Tenant))
+	return owners[len(owners)-1].Shard,
+		catalog.Rates{Requests: current.GetModel(contract.Model).EstimateRPS(contract.GetFloor())}
+}
+
+// sumShardFloors returns each shard's highest floors to come, in requests a second.
 func sumShardFloors(current *catalog.Catalog) []uint64 {
-	sums := make([]uint64, len(current.Shards))
-	for _, contract := range control.BuildPeakPlan(current, catalog.NoWindow).Contracts {
-		owners := current.ListOwners(current.GetTenant(contract.Tenant))
-		sums[owners[len(owners)-1].Shard] += current.GetModel(contract.Model).EstimateRPS(contract.GetFloor())
-	}
-	return sums
+	peaks := make([]uint64, len(current.Shards))
+	_ = control.CheckFloorSums(nil, current.ListContracts(), current.Plans.GetLatest().From, // The check never fails.
+		func(contract *catalog.Contract, _ bool) (protocol.ShardID, catalog.Rates) {
+			return getShardFloor(current, contract)
+		},
+		func(shard protocol.ShardID, sums control.FloorSums) error {
+			peaks[shard] = max(peaks[shard], sums.After.Requests)
+			return nil
+		})
+	return peaks
 }
 
 // describeDeficit returns why a shard cannot keep its floors, or "". Deadlines need the same headroom as on workers.
@@ -41,16 +52,23 @@ func enforceDecisionCapacity(command control.Command, getCapacity capacityGetter
 		if change.PlansVersion == 0 && len(change.Tenants)+len(change.Ownerships) == 0 {
 			return nil
 		}
-		previous := sumShardFloors(current)
-		for shard, floorRPS := range sumShardFloors(current.Apply(change)) {
-			if floorRPS <= previous[shard] {
-				continue
+		next := current.Apply(change)
+		classify := func(contract *catalog.Contract, isAfter bool) (protocol.ShardID, catalog.Rates) {
+			if isAfter {
+				return getShardFloor(next, contract)
 			}
-			if deficit := describeDeficit(shard, floorRPS, getCapacity(&current.Shards[shard])); deficit != "" {
-				return errors.New(deficit)
-			}
+			return getShardFloor(current, contract)
 		}
-		return nil
+		return control.CheckFloorSums(current.ListContracts(), next.ListContracts(), next.Plans.GetLatest().From, classify,
+			func(shard protocol.ShardID, sums control.FloorSums) error {
+				if !sums.After.Exceeds(sums.Before) {
+					return nil
+				}
+				if deficit := describeDeficit(int(shard), sums.After.Requests, getCapacity(&current.Shards[shard])); deficit != "" {
+					return errors.New(deficit)
+				}
+				return nil
+			})
 	}
 }
 

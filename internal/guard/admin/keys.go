@@ -19,6 +19,9 @@ import (
 // By then every catalog without the key is stale, so no gateway can call the key invalid.
 const keyPropagationDelay = protocol.MaxCatalogAge
 
+// keysPerPage keeps a response far within its limits of time and size.
+const keysPerPage = 20_000
+
 // keyHandlers serves one kind of key, so that a request for API keys never touches an admin token.
 type keyHandlers struct {
 	*server
@@ -34,7 +37,7 @@ func convertKey(current *catalog.Catalog, key catalog.Key) Key {
 		ID:        uint64(key.ID),
 		KeySpec:   KeySpec{Label: key.Label, ReadOnly: key.ReadOnly},
 		Created:   key.Created.UTC(),
-		Revoked:   key.Revoked,
+		Revoked:   current.IsRevoked(&key),
 		Expired:   key.IsExpired(current.Time),
 		Suspended: current.Restore.Suspension.Covers(&key),
 	}
@@ -47,10 +50,18 @@ func convertKey(current *catalog.Catalog, key catalog.Key) Key {
 	return converted
 }
 
-func (h keyHandlers) listKeys(context.Context, *request) (any, error) {
-	current, keys := h.node.GetCatalog(), []Key{}
-	for key := range current.Keys.All() {
-		if h.hasKind(key) {
+// listKeys returns all keys or, with the query parameter after, the next keysPerPage keys above that ID.
+func (h keyHandlers) listKeys(_ context.Context, r *request) (any, error) {
+	current, keys, query := h.node.GetCatalog(), []Key{}, r.URL.Query()
+	after, err := strconv.ParseUint(query.Get("after"), 10, 63)
+	isPaged := query.Has("after")
+	if isPaged && err != nil {
+		return nil, &Error{http.StatusBadRequest, `the query parameter "after" must be the ID of a key, or 0`}
+	}
+	for key := range current.Keys.AllFrom(after + 1) {
+		if isPaged && len(keys) == keysPerPage {
+			break
+		} else if h.hasKind(key) {
 			keys = append(keys, convertKey(current, *key))
 		}
 	}
@@ -113,7 +124,7 @@ func (h keyHandlers) buildKey(current *catalog.Catalog, creation KeyHash) (catal
 	case h.kind == AdminTokens:
 	case key.ReadOnly:
 		return key, errors.New("only an admin token can be read-only")
-	case tenant == nil || tenant.Deleted:
+	case tenant == nil || tenant.Deleted && current.FindKey(key.Hash) == nil:
 		return key, fmt.Errorf("tenant %q does not exist; create it with 'floorguard apply'", creation.Tenant)
 	default:
 		key.Tenant = tenant.ID

@@ -2,7 +2,9 @@ package admin
 
 import (
 	"fmt"
+	"slices"
 
+	"github.com/floorguard/floorguard/internal/guard/control"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
@@ -10,30 +12,35 @@ import (
 // checkTenantLimits refuses limits below their tenant's floors, which the tenant's in-floor requests would exceed.
 func checkTenantLimits(after *catalog.Catalog) error {
 	const secondsPerMinute = 60
-	type floorSums struct{ requests, tokens, concurrency uint64 }
-	sums := map[protocol.TenantID]floorSums{}
-	for _, contract := range after.ListContracts() {
-		tenant := after.GetTenant(contract.Tenant)
-		if tenant.Limits.IsZero() {
-			continue
-		}
-		sum := sums[tenant.ID]
-		sum.requests += uint64(contract.FloorRPS)
-		sum.tokens += secondsPerMinute * uint64(contract.FloorTokens)
-		sum.concurrency += uint64(contract.MaxConcurrency)
-		sums[tenant.ID] = sum
-		for _, check := range []struct {
-			kind         protocol.LimitKind
-			limit, floor uint64
-		}{
-			{protocol.LimitRequests, uint64(tenant.Limits.RequestsPerSecond), sum.requests},
-			{protocol.LimitTokens, tenant.Limits.TokensPerMinute, sum.tokens},
-			{protocol.LimitConcurrency, uint64(tenant.Limits.MaxConcurrency), sum.concurrency},
-		} {
-			if check.limit != 0 && check.limit < check.floor {
-				return fmt.Errorf("tenant %q: the limit %s is %d, but its contracts guarantee %d",
-					tenant.Name, check.kind, check.limit, check.floor)
+	contracts := slices.DeleteFunc(slices.Clone(after.ListContracts()),
+		func(contract catalog.Contract) bool { return after.GetTenant(contract.Tenant).Limits.IsZero() })
+	for _, kind := range []protocol.LimitKind{protocol.LimitRequests, protocol.LimitTokens, protocol.LimitConcurrency} {
+		selectValue := func(requests uint32, tokens uint64, concurrency uint32) uint64 {
+			switch kind {
+			case protocol.LimitRequests:
+				return uint64(requests)
+			case protocol.LimitTokens:
+				return tokens
+			default:
+				return uint64(concurrency)
 			}
+		}
+		classify := func(contract *catalog.Contract, _ bool) (protocol.TenantID, catalog.Rates) {
+			return contract.Tenant, catalog.Rates{
+				Requests: selectValue(contract.FloorRPS, secondsPerMinute*uint64(contract.FloorTokens), contract.MaxConcurrency),
+			}
+		}
+		check := func(id protocol.TenantID, sums control.FloorSums) error {
+			tenant := after.GetTenant(id)
+			limit := selectValue(tenant.Limits.RequestsPerSecond, tenant.Limits.TokensPerMinute, tenant.Limits.MaxConcurrency)
+			if limit != 0 && limit < sums.After.Requests {
+				return fmt.Errorf("tenant %q: the limit %s is %d, but its contracts guarantee %d",
+					tenant.Name, kind, limit, sums.After.Requests)
+			}
+			return nil
+		}
+		if err := control.CheckFloorSums(nil, contracts, after.Plans.GetLatest().From, classify, check); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -115,7 +115,11 @@ func listModelFields(current *catalog.Catalog, name string) []field {
 	}
 	tenants := "all"
 	for _, id := range model.Tenants {
-		tenantNames = append(tenantNames, current.GetTenant(id).Name)
+		if tenant := current.GetTenant(id); tenant.Deleted { // A new tenant of its name has no access.
+			tenantNames = append(tenantNames, tenant.Name+" (deleted)")
+		} else {
+			tenantNames = append(tenantNames, tenant.Name)
+		}
 	}
 	if model.IsPrivate {
 		tenants = "[" + strings.Join(tenantNames, ", ") + "]"

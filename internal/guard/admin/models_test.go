@@ -112,3 +112,48 @@ func TestInconsistentModelsAreRefused(t *testing.T) {
 		require.ErrorContains(t, err, expected, text)
 	}
 }
+
+func TestAliasCannotOpenAPrivatePoolThroughAnAdapter(t *testing.T) {
+	const file = `
+models:
+  - {name: llama, tenants: [acme]}
+  - {name: ft, pool: llama, tenants: []}
+  - {name: latest, routes: {ft: 1}, tenants: [acme]}
+tenants: [{name: acme}, {name: hobby}]`
+	current := mustApplyFile(t, newCatalogWithPools(), file, false)
+	for _, tenants := range []string{"", ", tenants: [acme, hobby]"} {
+		_, err := applyFile(t, current, "models: [{name: latest, routes: {ft: 1}"+tenants+"}]", false)
+		require.ErrorContains(t, err, `model "latest" would open the private model "llama"`)
+	}
+
+	opened := *current.FindListedModel("latest") // as 0.4.0 has stored it
+	opened.IsPrivate, opened.Tenants = false, nil
+	current = current.Apply(&catalog.Change{Version: 2, ListedModels: []catalog.ListedModel{opened}})
+	require.NotZero(t, current.ResolveModel(current.FindTenant("acme").ID, "latest", nil))
+	require.Zero(t, current.ResolveModel(current.FindTenant("hobby").ID, "latest", nil))
+	mustApplyFile(t, current, "tenants: [{name: hobby, suspended: true}]", false)
+}
+
+func TestLaterContractNeedsAccessToItsPool(t *testing.T) {
+	const contract = "tenants: [{name: hobby, contracts: " +
+		"[{model: llama, floor_rps: 1, deadline_ms: 300, starts_at: 2030-01-01T00:00:00Z}]}]"
+	current := mustApplyFile(t, newCatalogWithPools(),
+		"models: [{name: llama, tenants: [acme]}]\ntenants: [{name: acme}, {name: hobby}]", false)
+	_, err := applyFile(t, current, contract, false)
+	require.ErrorContains(t, err, `tenant "hobby" has a contract for pool "llama", but may request no model`)
+
+	current = current.Apply(&catalog.Change{Version: 2, PlansVersion: 1, Plans: catalog.Plans{{ // as 0.4.0 has stored it
+		Contracts: []catalog.Contract{{Tenant: current.FindTenant("hobby").ID, Model: 1, FloorRPS: 1}},
+	}}})
+	mustApplyFile(t, current, "tenants: [{name: acme, suspended: true}]", false)
+}
+
+func TestApplyShowsAccessForARecreatedTenant(t *testing.T) {
+	current := mustApplyFile(t, newCatalogWithPools(), modelsYAML, false)
+	current = mustApplyFile(t, current, "tenants: [{name: hobby}]", true)
+	current = mustApplyFile(t, current, "tenants: [{name: acme}]", false)
+	require.Equal(t,
+		[]Change{{Action: "update", Kind: "model", Model: "ft",
+			Fields: []FieldChange{{"tenants", "[acme (deleted)]", "[acme]"}}}},
+		listChanges(current, mustApplyFile(t, current, modelsYAML, false)))
+}

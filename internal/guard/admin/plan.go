@@ -33,12 +33,13 @@ func (s *server) planTenants(ctx context.Context, r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	command = enforceDecisionCapacity(command, s.node.GetDecisionCapacity)
+	command = control.PrecedeBoundaryPlans(enforceDecisionCapacity(command, s.node.GetDecisionCapacity))
 	before := s.node.GetCatalog()
 	after, err := control.Preview(before, s.node.Now(), command)
 	if err != nil {
 		return nil, err
 	}
+	before, after = control.RemoveBoundaryPlans(before, after.Time), control.RemoveBoundaryPlans(after, after.Time)
 	result := PlanResult{ApplyResult: s.buildApplyResult(ctx, r, body, before, after)}
 	if err := checkApplySurvival(before, after); err != nil {
 		result.Refusal = err.Error()

@@ -11,6 +11,8 @@ import (
 var queryParameters = map[string][]string{
 	"status":      {"summary", "page", "search", "order", "tenant", "model"},
 	"history":     {"range", "tenant"},
+	"keys":        {"after"},
+	"tokens":      {"after"},
 	"node":        {"summary"},
 	"activity":    {"windows", "tenant"},
 	"segments":    {"through"},

@@ -256,7 +256,7 @@ func (s *server) routeToControlLeader(handle handler) handler {
 			return nil, newRetryError("the control group is changing its leader")
 		}
 		var result json.RawMessage
-		call := apiCall{method: r.Method, path: r.URL.EscapedPath(), result: &result, fencingToken: r.fencingToken}
+		call := apiCall{method: r.Method, path: r.URL.RequestURI(), result: &result, fencingToken: r.fencingToken}
 		if len(r.body) > 0 {
 			if !json.Valid(r.body) {
 				return nil, r.decodeBody(new(any))

@@ -317,6 +317,10 @@ func listUnconfirmedCapacity(workers []WorkerStatus) (warnings []string) {
 
 func describeWorker(worker *catalog.Worker, problem, avoidance string) (state, reason string) {
 	switch {
+	case worker.Liveness >= catalog.Expired && worker.Drained:
+		return "offline", "no heartbeats since it was drained"
+	case worker.Liveness >= catalog.Expired && worker.Health == protocol.WorkerStopping:
+		return "offline", "no heartbeats since it began to stop"
 	case worker.Liveness == catalog.Lost:
 		return "lost", "no heartbeats; its tickets have failed"
 	case worker.Liveness == catalog.Expired:

@@ -135,6 +135,7 @@ type WorkerStatus struct {
 	// AssignedIncomplete is set if a shard's leader has not reported, or may still assign to this drained worker.
 	AssignedIncomplete bool `json:"assigned_incomplete,omitzero"`
 	// State is live, avoided or unconfirmed, which count as capacity, or drained, stopping, unhealthy, expired or lost.
+	// A drained or stopping worker without a lease is offline.
 	State  string `json:"state"`
 	Reason string `json:"reason,omitempty"`
 }

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"math"
 	"net/http"
 	"net/http/httptest"
@@ -47,4 +48,48 @@ func TestResultThatCannotBeEncodedIsAnError(t *testing.T) {
 	writeResponse(recorder, math.NaN(), nil)
 	require.Equal(t, http.StatusInternalServerError, recorder.Code)
 	require.Contains(t, recorder.Body.String(), "encode the response")
+}
+
+func TestImportCanBeRepeatedAfterItsTenantIsDeleted(t *testing.T) {
+	current := mustApplyFile(t, newCatalogWithPools(), "tenants: [{name: acme}, {name: hobby}]", false)
+	importKeys := func(tenantsBySecret map[string]string) error {
+		var keys []catalog.Key
+		for secret, tenant := range tenantsBySecret {
+			key, err := keyHandlers{kind: APIKeys}.buildKey(current, KeyHash{KeySpec{Tenant: tenant}, formatSecretHash(secret)})
+			if err != nil {
+				return err
+			}
+			keys = append(keys, key)
+		}
+		next, err := control.Preview(current, current.Time, control.CreateKeys(keys))
+		current = cmp.Or(next, current)
+		return err
+	}
+	require.NoError(t, importKeys(map[string]string{"old": "acme"}))
+	for _, file := range []string{"tenants: [{name: hobby}]", "tenants: [{name: acme}, {name: hobby}]"} {
+		current = mustApplyFile(t, current, file, true)
+		require.NoError(t, importKeys(map[string]string{"old": "acme", file: "hobby"}))
+		require.Nil(t, current.Authenticate([]byte("old")))
+		require.NotNil(t, current.Authenticate([]byte(file)))
+	}
+	require.ErrorContains(t, importKeys(map[string]string{"old": "hobby"}), "with another tenant")
+	current = mustApplyFile(t, current, "tenants: [{name: hobby}]", true)
+	require.ErrorContains(t, importKeys(map[string]string{"new": "acme"}), "does not exist")
+}
+
+func TestApplyShowsTheByteRateThatGatewaysReserve(t *testing.T) {
+	contract := &catalog.Contract{FloorRPS: 20, Deadline: time.Second, MaxRequestBytes: catalog.DefaultMaxRequestBytes}
+	require.Contains(t, listContractFields(contract), field{"floor_bytes_per_second", int64(20 << 20)})
+}
+
+func TestWithdrawnWorkerIsNotShownAsLost(t *testing.T) {
+	for _, liveness := range []catalog.Liveness{catalog.Expired, catalog.Lost} {
+		for _, worker := range []catalog.Worker{{Drained: true}, {Health: protocol.WorkerStopping}} {
+			worker.Liveness = liveness
+			state, _ := describeWorker(&worker, "", "")
+			require.Equal(t, "offline", state)
+		}
+	}
+	state, _ := describeWorker(&catalog.Worker{Liveness: catalog.Lost}, "", "")
+	require.Equal(t, "lost", state)
 }

@@ -34,17 +34,11 @@ func Preview(current *catalog.Catalog, now protocol.Time, command Command) (*cat
 	if _, err := schedulePlan(current, &change); err != nil && !errors.Is(err, ErrDeferred) {
 		return nil, err
 	}
-	if err := checkCommandSize(current, &change); err != nil {
+	if err := checkCommandSize(current, &change); err != nil && !errors.Is(err, ErrDeferred) {
 		return nil, err
 	}
+	addBoundaryPlans(current, &change)
 	return current.Apply(&change), nil
-}
-
-func checkCommandSize(current *catalog.Catalog, change *catalog.Change) error {
-	if size := len(current.EncodeChange(change)); size > maxCommandBytes {
-		return fmt.Errorf("the change encodes to %d bytes, above the limit of %d; split it", size, maxCommandBytes)
-	}
-	return nil
 }
 
 // CreateKeys stores API keys and admin tokens, and sets their ID and Created. A
@@ -53,23 +47,41 @@ func CreateKeys(keys []catalog.Key) Command {
 	return func(current *catalog.Catalog, change *catalog.Change) error {
 		added := make(map[catalog.SecretHash]*catalog.Key, len(keys))
 		for _, key := range keys {
-			if tenant := current.GetTenant(key.Tenant); key.Tenant != 0 && (tenant == nil || tenant.Deleted) {
+			stored, tenant := cmp.Or(current.FindKey(key.Hash), added[key.Hash]), current.GetTenant(key.Tenant)
+			if key.Tenant != 0 && (tenant == nil || tenant.Deleted && stored == nil) {
 				return fmt.Errorf("tenant %d does not exist", key.Tenant)
 			}
 			if len(key.Label) > protocol.MaxNameBytes {
 				return fmt.Errorf("label is longer than %d bytes", protocol.MaxNameBytes)
 			}
-			switch stored := cmp.Or(current.FindKey(key.Hash), added[key.Hash]); {
+			switch {
 			case stored == nil:
 				key.ID, key.Created = getNextKeyID(current)+protocol.KeyID(len(change.Keys)), change.Time
 				change.Keys, added[key.Hash] = append(change.Keys, key), &key
-			case stored.Tenant != key.Tenant || stored.Label != key.Label || stored.ReadOnly != key.ReadOnly ||
-				!stored.Expires.UTC().Equal(key.Expires.UTC()):
-				return fmt.Errorf("sha256 %x already belongs to key %d, with other fields", key.Hash, stored.ID)
+			case findDifferentField(current, stored, &key) != "":
+				return fmt.Errorf("sha256 %x already belongs to key %d, with another %s",
+					key.Hash, stored.ID, findDifferentField(current, stored, &key))
 			}
 		}
 		return nil
 	}
+}
+
+// findDifferentField returns the name of a field in which two keys differ, or "". It compares tenants by name: the key
+// of a deleted tenant stays revoked if the name is created again.
+func findDifferentField(current *catalog.Catalog, stored, key *catalog.Key) string {
+	switch {
+	case stored.Tenant != key.Tenant && (stored.Tenant == 0 || key.Tenant == 0 ||
+		current.GetTenant(stored.Tenant).Name != current.GetTenant(key.Tenant).Name):
+		return "tenant"
+	case stored.Label != key.Label:
+		return "label"
+	case stored.ReadOnly != key.ReadOnly:
+		return "read_only"
+	case !stored.Expires.UTC().Equal(key.Expires.UTC()):
+		return "expires"
+	}
+	return ""
 }
 
 // RevokeKey revokes an API key or an admin token, but never the last token that can write.

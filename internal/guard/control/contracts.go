@@ -18,9 +18,6 @@ const (
 	MaxFloor = 100_000_000
 	// DefaultBurstSeconds times a token floor is its default burst.
 	DefaultBurstSeconds = 10
-	// boundaryLead is how long before a start or an end its plan is committed. A shard that lacks the plan has lost
-	// its lease before the first arrival of that window, and so has one that must release capacity for it.
-	boundaryLead = catalog.ReservationLease + protocol.MaxAttemptLead + time.Second
 )
 
 // ContractSpec is the desired state of one contract. It has either FloorRPS or FloorTokens.
@@ -72,34 +69,62 @@ func (s *ContractSpec) buildContract(tenant protocol.TenantID, model protocol.Mo
 }
 
 // setDefaultConcurrency gives each token floor of listed without a max_concurrency the slots that the scheduler would
-// protect for it among all. The result is stored, so that its limits change only with an apply. Without live capacity,
-// it keeps the old one.
-func setDefaultConcurrency(current *catalog.Catalog, existing *catalog.Plan, all, listed []catalog.Contract) (
-	isChanged bool,
-) {
-	budgets := map[protocol.ModelID]catalog.SlotBudget{}
-	for index := range listed {
-		contract := &listed[index]
-		if !contract.IsTokenFloor() || contract.MaxConcurrency != 0 {
-			continue
-		}
-		isChanged = true
-		model := current.GetModel(contract.Model)
-		if model.LiveCapacityTokens == 0 {
-			contract.MaxConcurrency = max(
-				cmp.Or(existing.FindContract(contract.Tenant, contract.Model), contract).MaxConcurrency,
-				1,
-			)
-			continue
-		}
-		budget, found := budgets[model.ID]
-		if !found {
-			budget = catalog.NewSlotBudget(model, all)
-			budgets[model.ID] = budget
-		}
-		contract.MaxConcurrency = uint32(max(budget.GetReserve(contract), math.Ceil(budget.GetShare(contract)), 1))
+// protect for it among all, in its tightest period from the window from on. The result is stored, so that its limits
+// change only with an apply. Without live capacity, it keeps the old one.
+func setDefaultConcurrency(
+	current *catalog.Catalog,
+	existing *catalog.Plan,
+	all, listed []catalog.Contract,
+	from protocol.Window,
+) (isChanged bool) {
+	needsDefault := func(contract catalog.Contract) bool { return contract.IsTokenFloor() && contract.MaxConcurrency == 0 }
+	if !slices.ContainsFunc(listed, needsDefault) {
+		return false
 	}
-	return isChanged
+	defaults, models := catalog.Plan{}, map[protocol.ModelID]bool{}
+	for _, contract := range listed {
+		if !needsDefault(contract) {
+			continue
+		}
+		if current.GetModel(contract.Model).LiveCapacityTokens == 0 {
+			contract.MaxConcurrency = max(
+				cmp.Or(existing.FindContract(contract.Tenant, contract.Model), &contract).MaxConcurrency, 1)
+		} else {
+			contract.MaxConcurrency, models[contract.Model] = math.MaxUint32, true
+		}
+		defaults.Contracts = append(defaults.Contracts, contract)
+	}
+	for id, contracts := range groupByModel((&catalog.Plan{Contracts: all}).SelectModels(models).Contracts) {
+		lowerToProtectedSlots(&defaults, current.GetModel(id), newPeriodRange(nil, contracts, from))
+	}
+	for index, contract := range listed {
+		if needsDefault(contract) {
+			listed[index].MaxConcurrency = defaults.FindContract(contract.Tenant, contract.Model).MaxConcurrency
+		}
+	}
+	return true
+}
+
+// lowerToProtectedSlots lowers the MaxConcurrency of each of defaults to its protected slots in each of the periods.
+func lowerToProtectedSlots(defaults *catalog.Plan, model *catalog.Model, periods periodRange) {
+	lower := func(contracts []catalog.Contract, budget catalog.SlotBudget) {
+		for index := range contracts {
+			contract := &contracts[index]
+			if found := defaults.FindContract(contract.Tenant, contract.Model); found != nil {
+				found.MaxConcurrency = min(found.MaxConcurrency,
+					uint32(max(budget.GetReserve(contract), math.Ceil(budget.GetShare(contract)), 1)))
+			}
+		}
+	}
+	if periods.walk(new(int), func(r periodRange) (isDone bool, err error) {
+		budget := catalog.NewSlotBudget(model, r.after)
+		if isDone = len(r.starts) == 1 || budget.HasFullMargins(); isDone {
+			lower(r.after, budget)
+		}
+		return isDone, nil
+	}) != nil { // With too many periods, all contracts count as simultaneous.
+		lower(periods.after, catalog.NewSlotBudget(model, periods.after))
+	}
 }
 
 // buildContracts returns the contracts of specs in order, without reservations, weights or default concurrencies.
@@ -148,7 +173,7 @@ func mergeContracts(current *catalog.Catalog, listed []catalog.Contract, from pr
 		}
 		return latest.WithContracts(listed)
 	}
-	if plan = merge(); setDefaultConcurrency(current, &existing, plan.Contracts, listed) {
+	if plan = merge(); setDefaultConcurrency(current, &existing, plan.Contracts, listed, from) {
 		plan = merge()
 	}
 	isOutOfForce := func(contract catalog.Contract) bool { return !contract.IsInForce(from) }
@@ -216,68 +241,14 @@ func buildPlan(previous *catalog.Plan, contracts []catalog.Contract, from protoc
 	return plan, future
 }
 
-// findNextBoundary returns the first window after the latest plan's in which a contract starts or ends.
-func findNextBoundary(current *catalog.Catalog) protocol.Window {
-	latest := current.Plans.GetLatest()
-	boundary := latest.GetSums().FirstEnd
-	for index := range current.FutureContracts {
-		boundary = min(boundary, current.FutureContracts[index].StartsAt)
-	}
-	return max(boundary, latest.From)
-}
-
-// addBoundaryPlans adds a plan to change for each start and end within boundaryLead.
-func addBoundaryPlans(current *catalog.Catalog, change *catalog.Change) {
-	next := catalog.Catalog{Plans: current.Plans, FutureContracts: current.FutureContracts}
-	if change.PlansVersion != 0 {
-		next.Plans = change.Plans
-	}
-	if change.ReplacesFutureContracts {
-		next.FutureContracts = change.FutureContracts
-	}
-	for from := findNextBoundary(&next); from <= change.Time.Add(boundaryLead).Window(); from = findNextBoundary(&next) {
-		plan, future := buildPlan(next.Plans.GetLatest(), next.ListContracts(), from)
-		next.Plans, next.FutureContracts = appendPlan(next.Plans, plan), future
-		change.PlansVersion, change.Plans = max(change.PlansVersion, current.PlansVersion+1), next.Plans
-		change.ReplacesFutureContracts, change.FutureContracts = true, future
-	}
-}
-
 // checkCapacity refuses to raise a model's floors beyond its live capacity, in the window from or at any later start.
 func checkCapacity(next *catalog.Catalog, before, after []catalog.Contract, from protocol.Window) error {
-	windows := []protocol.Window{from}
-	for index := range after {
-		windows = append(windows, max(after[index].StartsAt, from))
-	}
-	for index := range before { // An end that is postponed raises the floors too.
-		windows = append(windows, max(before[index].EndsAt, from))
-	}
-	slices.Sort(windows)
-	for _, window := range slices.Compact(windows) {
-		sumsBefore, sumsAfter := sumFloorsInForce(before, window), sumFloorsInForce(after, window)
-		for _, model := range next.Models {
-			sum, capacity := sumsAfter[model.ID], model.GetCapacity()
-			if !sum.Exceeds(sumsBefore[model.ID]) || sum.Fits(capacity) {
-				continue
-			}
-			err := describeOvercommit(next, &model, sum)
-			if window > from {
-				return fmt.Errorf("from %s, %w", window.Start().UTC().Format(time.RFC3339), err)
-			}
-			return err
+	return CheckFloorSums(before, after, from, classifyByModel, func(id protocol.ModelID, sums FloorSums) error {
+		if model := next.GetModel(id); sums.After.Exceeds(sums.Before) && !sums.After.Fits(model.GetCapacity()) {
+			return describeOvercommit(next, model, sums.After)
 		}
-	}
-	return nil
-}
-
-func sumFloorsInForce(contracts []catalog.Contract, window protocol.Window) catalog.ModelRates {
-	sums := catalog.ModelRates{}
-	for index := range contracts {
-		if contract := &contracts[index]; contract.IsInForce(window) {
-			sums.Add(contract.Model, contract.GetFloor())
-		}
-	}
-	return sums
+		return nil
+	})
 }
 
 func describeOvercommit(current *catalog.Catalog, model *catalog.Model, sum catalog.Rates) error {

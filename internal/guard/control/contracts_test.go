@@ -121,6 +121,8 @@ func TestChangeJustBeforeAStartTakesEffectWithinTwoSeconds(t *testing.T) {
 	require.NoError(t, c.applyContracts(control.ContractSpec{FloorRPS: 1}, later))
 	c.run(later.StartsAt.Start().Sub(c.now) - 3500*time.Millisecond)
 	require.NoError(t, c.applyContracts(control.ContractSpec{FloorRPS: 2}, later))
-	require.Equal(t, []uint32{2, 10}, c.listReservedRates(c.now.Add(2*time.Second).Window()))
-	require.Equal(t, []uint32{1}, c.listReservedRates(later.StartsAt-1))
+	require.Equal(t, []uint32{1}, c.listReservedRates(c.now.Window()))
+	require.Equal(t, []uint32{2}, c.listReservedRates(c.now.Add(2*time.Second).Window()))
+	require.Equal(t, []uint32{2}, c.listReservedRates(later.StartsAt-1))
+	require.Equal(t, []uint32{2, 10}, c.listReservedRates(later.StartsAt))
 }

@@ -51,6 +51,8 @@ type Leader struct {
 	store         storeReview
 	// hasNewWorkers is set while the workers' cells may be unbalanced.
 	hasNewWorkers bool
+	// nextUncheckedKey is the first key that may be of a deleted tenant without being revoked, or 0.
+	nextUncheckedKey protocol.KeyID
 }
 
 type shardReport struct {
@@ -70,6 +72,7 @@ func NewLeader(current *catalog.Catalog) *Leader {
 // SetCatalog takes the catalog that the last Step's change produced, once committed.
 func (l *Leader) SetCatalog(current *catalog.Catalog) {
 	l.workers.updateIndex(l.catalog, current)
+	l.findDeletedTenants(current)
 	l.hasNewWorkers = l.hasNewWorkers || !l.catalog.Workers.IsSame(current.Workers)
 	if current.Restore.Epoch != l.catalog.Restore.Epoch {
 		l.epochSince = current.Elapsed
@@ -138,12 +141,13 @@ func (l *Leader) Step(
 			l.RunUnlocked(func() { leaseLimits, err = schedulePlan(current, &change) })
 		}
 		if err == nil {
-			err = checkCommandSize(current, &change)
+			l.RunUnlocked(func() { err = checkCommandSize(current, &change) })
 		}
 		if err != nil {
 			change = base
 		}
 	}
+	l.revokeKeysOfDeletedTenants(&change)
 	l.urgent = false
 	l.reserveTenantIDs(&change)
 	l.reserveModelIDs(&change)

@@ -42,7 +42,13 @@ func ApplyModels(specs []ModelSpec, prune bool, applyTenants Command) Command {
 		change.ListedModels = slices.DeleteFunc(change.ListedModels, func(model catalog.ListedModel) bool {
 			return reflect.DeepEqual(current.GetListedModel(model.ID), &model)
 		})
-		return checkListedModels(current.Apply(change))
+		next := current.Apply(change)
+		if len(change.ListedModels) > 0 {
+			if err := checkReferences(next); err != nil {
+				return err
+			}
+		}
+		return checkContractAccess(current, next)
 	}
 }
 
@@ -96,40 +102,64 @@ func findTenantIDs(current *catalog.Catalog, names []string) (ids []protocol.Ten
 	return slices.Compact(ids), nil
 }
 
-// checkListedModels checks the references of the listed models and of the contracts.
-func checkListedModels(current *catalog.Catalog) error {
+// listReferences returns the names of an adapter's pool or an alias's targets.
+func listReferences(model *catalog.ListedModel) (names []string) {
+	if model.IsAdapter() && !model.Deleted {
+		return []string{model.Pool}
+	}
+	for _, route := range model.Routes {
+		names = append(names, route.Model)
+	}
+	return names
+}
+
+func checkReferences(current *catalog.Catalog) error {
+	for index := range current.ListedModels {
+		model := &current.ListedModels[index]
+		for _, name := range listReferences(model) {
+			if err := checkReference(current, model, name); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// NewAccessCheck returns a function that fails for a contract whose tenant may request no model of its pool.
+func NewAccessCheck(current *catalog.Catalog) func(*catalog.Contract) error {
 	// namesByPool has the adapters and aliases that lead to each pool.
 	namesByPool := map[protocol.ModelID][]*catalog.ListedModel{}
 	for index := range current.ListedModels {
 		model := &current.ListedModels[index]
-		if model.Deleted {
-			continue
-		}
-		if model.IsAdapter() {
-			if err := checkReference(current, model, model.Pool); err != nil {
-				return err
+		for _, name := range listReferences(model) {
+			if model.IsAdapter() {
+				name = model.Name
 			}
-			pool := current.FindRouteTarget(model.Name).Pool
-			namesByPool[pool] = append(namesByPool[pool], model)
-		}
-		for _, route := range model.Routes {
-			if err := checkReference(current, model, route.Model); err != nil {
-				return err
-			}
-			pool := current.FindRouteTarget(route.Model).Pool
+			pool := current.FindRouteTarget(name).Pool
 			namesByPool[pool] = append(namesByPool[pool], model)
 		}
 	}
-	if len(current.ListedModels) == 0 { // Every tenant may request every pool.
-		return nil
-	}
-	for _, contract := range current.Plans.GetLatest().Contracts {
+	return func(contract *catalog.Contract) error {
 		pool := current.GetModel(contract.Model)
 		allowsTenant := func(model *catalog.ListedModel) bool { return model.Allows(contract.Tenant) }
-		if current.ResolveModel(contract.Tenant, pool.Name, nil).Pool != pool.ID &&
-			!slices.ContainsFunc(namesByPool[pool.ID], allowsTenant) {
-			return fmt.Errorf("tenant %q has a contract for pool %q, but may request no model of that pool",
-				current.GetTenant(contract.Tenant).Name, pool.Name)
+		if current.ResolveModel(contract.Tenant, pool.Name, nil).Pool == pool.ID ||
+			slices.ContainsFunc(namesByPool[pool.ID], allowsTenant) {
+			return nil
+		}
+		return fmt.Errorf("tenant %q has a contract for pool %q, but may request no model of that pool",
+			current.GetTenant(contract.Tenant).Name, pool.Name)
+	}
+}
+
+// checkContractAccess refuses a contract, present or future, that its tenant cannot use, unless that was so before.
+func checkContractAccess(before, after *catalog.Catalog) error {
+	checkBefore, checkAfter := NewAccessCheck(before), NewAccessCheck(after)
+	previous, contracts := catalog.Plan{Contracts: before.ListContracts()}, after.ListContracts()
+	for index := range contracts {
+		contract := &contracts[index]
+		if err := checkAfter(contract); err != nil &&
+			(previous.FindContract(contract.Tenant, contract.Model) == nil || checkBefore(contract) == nil) {
+			return err
 		}
 	}
 	return nil
@@ -143,17 +173,20 @@ func checkReference(current *catalog.Catalog, model *catalog.ListedModel, name s
 		return nil
 	}
 	namesPool := slices.ContainsFunc(target.Routes, func(route catalog.Route) bool { return route.Model == name })
-	isDenied := func(tenant protocol.TenantID) bool {
-		return !target.Allows(tenant) && !current.GetTenant(tenant).Deleted
-	}
 	switch {
 	case target.IsAlias() && (model.IsAlias() || !namesPool):
 		return fmt.Errorf("model %q refers to %q, which is an alias", model.Name, name)
 	case target.IsAdapter() && model.IsAdapter():
 		return fmt.Errorf("model %q has the pool %q, which is an adapter on pool %q", model.Name, name, target.Pool)
-	case len(target.Tenants) > 0 && (!model.IsPrivate || slices.ContainsFunc(model.Tenants, isDenied)):
-		return fmt.Errorf("model %q would open the private model %q to other tenants; list only tenants of the latter",
-			model.Name, name)
+	}
+	for _, private := range []*catalog.ListedModel{target, current.FindAdapterPool(target)} {
+		isDenied := func(tenant protocol.TenantID) bool {
+			return !private.Allows(tenant) && !current.GetTenant(tenant).Deleted
+		}
+		if private != nil && len(private.Tenants) > 0 && (!model.IsPrivate || slices.ContainsFunc(model.Tenants, isDenied)) {
+			return fmt.Errorf("model %q would open the private model %q to other tenants; list only tenants of the latter",
+				model.Name, private.Name)
+		}
 	}
 	return nil
 }

@@ -39,7 +39,7 @@ type TenantSpec struct {
 // deleted tenants. If contracts change, the last of the resulting plans says from
 // which window.
 func ApplyTenants(specs []TenantSpec, prune bool) Command {
-	return func(current *catalog.Catalog, change *catalog.Change) error {
+	return PrecedeBoundaryPlans(func(current *catalog.Catalog, change *catalog.Change) error {
 		latest := current.Plans.GetLatest()
 		ids, err := putTenants(current, change, specs, prune)
 		if err != nil {
@@ -73,7 +73,7 @@ func ApplyTenants(specs []TenantSpec, prune bool) Command {
 			return errors.New("too many contract changes in the last 8 s; retry shortly")
 		}
 		return nil
-	}
+	})
 }
 
 // countPlannedContracts returns the contracts of the first plan, plus the changed ones of the later plans.
@@ -142,11 +142,9 @@ func putTenants(
 			change.Tenants = append(change.Tenants, deleted)
 		}
 	}
-	for key := range current.Keys.All() {
-		if key.Tenant != 0 && !key.Revoked && !listed[current.GetTenant(key.Tenant).Name] {
-			change.Keys = append(change.Keys, revokeKey(*key))
-		}
-	}
+	revokeKeys(current, change, 0, func(key *catalog.Key) bool { // The leader revokes those that do not fit.
+		return key.Tenant != 0 && !listed[current.GetTenant(key.Tenant).Name]
+	})
 	return ids, nil
 }
 

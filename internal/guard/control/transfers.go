@@ -32,14 +32,10 @@ var ErrDeferred = errors.New("the change waits for other shards")
 // schedulePlan delays the plan that a command added to change until no shard can use capacity that it
 // needs. If the plan then begins too late to be committed now, it returns ErrDeferred and the lease limits to log.
 func schedulePlan(current *catalog.Catalog, change *catalog.Change) (limits []catalog.PendingDecrease, err error) {
-	switch {
-	case change.PlansVersion == 0 || catalog.IsSameList(change.Plans, current.Plans):
-		return nil, nil
-	case current.Plans.GetLatest().From.Start().Sub(change.Time) > maxPlanDelay: // A contract starts or ends then.
-		return nil, ErrDeferred
-	case len(current.Shards) == 1:
+	if change.PlansVersion == 0 || catalog.IsSameList(change.Plans, current.Plans) || len(current.Shards) == 1 {
 		return nil, nil
 	}
+	current = RemoveBoundaryPlans(current, change.Time)
 	if isIncreasePending(current) { // This change's decreases would apply to all plans, and delay that increase.
 		return nil, ErrDeferred
 	}

@@ -1,8 +1,10 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 
+	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
@@ -53,25 +55,36 @@ func DescribeZoneLoss(zone string, includesUnzoned bool) string {
 	}
 }
 
-// CheckFloorSurvival enforces catalog.SurvivalZone on the highest floors to come. It permits a change that leaves
+// CheckFloorSurvival enforces catalog.SurvivalZone in every period. It permits a change that leaves
 // no zone's loss a larger shortfall than before, so that floors can be lowered during an outage.
 func CheckFloorSurvival(before, after *catalog.Catalog) error {
 	if after.Survival != catalog.SurvivalZone {
 		return nil
 	}
 	zones, err := ListCheckedZones(after)
-	oldPlan, newPlan := BuildPeakPlan(before, catalog.NoWindow), BuildPeakPlan(after, catalog.NoWindow)
-	for _, zone := range zones {
-		var baseline Projection
-		if before.Survival == catalog.SurvivalZone {
-			baseline = ProjectZoneLoss(before, oldPlan, zone)
-		}
-		if model := ProjectZoneLoss(after, newPlan, zone).findLargerShortfall(baseline); model != nil {
-			return fmt.Errorf("%s would leave %s",
-				DescribeZoneLoss(zone, hasUnzonedWorker(after, model)), DescribeCapacity(model))
-		}
+	earlier, later, from := before.ListContracts(), after.ListContracts(), after.Plans.GetLatest().From
+	if before.Survival != catalog.SurvivalZone {
+		earlier = nil
 	}
-	return err
+	type capacities struct{ before, after catalog.Catalog }
+	remaining := make([]capacities, len(zones))
+	for index, zone := range zones {
+		remaining[index].before.Models = ProjectZoneLoss(before, new(catalog.Plan), zone).Models
+		remaining[index].after.Models = ProjectZoneLoss(after, new(catalog.Plan), zone).Models
+	}
+	return cmp.Or(CheckFloorSums(earlier, later, from, classifyByModel, func(id protocol.ModelID, sums FloorSums) error {
+		for index, zone := range zones {
+			model := *remaining[index].after.GetModel(id)
+			previous := cmp.Or(remaining[index].before.GetModel(id), new(catalog.Model))
+			if !sums.After.Fits(model.GetCapacity()) &&
+				(sums.After.Exceeds(sums.Before) || previous.GetCapacity().Exceeds(model.GetCapacity())) {
+				model.FloorSumRPS, model.FloorSumTokens = sums.After.Requests, sums.After.Tokens
+				return fmt.Errorf("%s would leave %s",
+					DescribeZoneLoss(zone, hasUnzonedWorker(after, &model)), DescribeCapacity(&model))
+			}
+		}
+		return nil
+	}), err)
 }
 
 func hasUnzonedWorker(current *catalog.Catalog, model *catalog.Model) bool {

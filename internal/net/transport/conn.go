@@ -27,7 +27,9 @@ import (
 const (
 	// MaxFrameBytes limits the payload of one frame.
 	MaxFrameBytes = 64 << 20
-	// MaxBacklogBytes limits the unsent output of one connection.
+	// maxSnapshotBytes replaces MaxFrameBytes for a guard's catalog, whose size 0.4.0 did not limit.
+	maxSnapshotBytes = 1 << 30
+	// MaxBacklogBytes limits the unsent output of one connection, in addition to one catalog snapshot.
 	MaxBacklogBytes = 128 << 20
 
 	headerBytes = 5
@@ -108,10 +110,11 @@ func (c *Conn) readFrame() (protocol.Frame, []byte, error) {
 			return 0, nil, err
 		}
 		length := int(binary.LittleEndian.Uint32(header))
-		if length > MaxFrameBytes {
+		c.frame = protocol.Frame(header[4])
+		if length > MaxFrameBytes &&
+			(c.frame != protocol.FrameCatalogSnapshot || c.Peer.Role != pki.RoleGuard || length > maxSnapshotBytes) {
 			return 0, nil, fmt.Errorf("frame of %d bytes exceeds the limit of %d", length, MaxFrameBytes)
 		}
-		c.frame = protocol.Frame(header[4])
 		_, _ = c.reader.Discard(headerBytes) // Peek has buffered these bytes.
 		if length <= c.reader.Buffered() {
 			payload, _ := c.reader.Peek(length)
@@ -174,6 +177,9 @@ func (c *Conn) Enqueue(frame protocol.Frame, message codec.Codable) {
 	message.Code(&c.encoder)
 	buffer := c.encoder.GetBuffer()
 	binary.LittleEndian.PutUint32(buffer[start:], uint32(len(buffer)-start-headerBytes))
+	if frame == protocol.FrameCatalogSnapshot {
+		c.socket.snapshotBytes.Store(int64(len(buffer) - start))
+	}
 	c.mutex.Unlock()
 }
 

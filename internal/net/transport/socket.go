@@ -26,6 +26,8 @@ type socket struct {
 	writeOnce func(descriptor uintptr) bool
 	backlog   atomic.Int64
 	expiry    atomic.Pointer[expiryWatcher] // nil until the handshake has ended
+	// snapshotBytes is the size of the last catalog snapshot that was sent.
+	snapshotBytes atomic.Int64
 	// isRetryScheduled is set while a read that a partition held back waits for its timer.
 	isRetryScheduled atomic.Bool
 
@@ -97,7 +99,7 @@ func (s *socket) Write(data []byte) (int, error) {
 	if !s.buffering {
 		return s.Conn.Write(data)
 	}
-	if s.backlog.Add(int64(len(data))) > MaxBacklogBytes {
+	if s.backlog.Add(int64(len(data))) > MaxBacklogBytes+s.snapshotBytes.Load() {
 		return 0, errBacklogFull
 	}
 	s.mutex.Lock()

@@ -88,3 +88,23 @@ func TestDialWithOptionsBeginsItsHandshakeOnlyIfBothFunctionsAgree(t *testing.T)
 		}
 	}
 }
+
+func TestOnlyAGuardsCatalogSnapshotMayExceedTheLimits(t *testing.T) {
+	snapshot, received := make([]byte, transport.MaxBacklogBytes+16<<20), make(chan error)
+	address, newEndpoint := startGuard(t, func(conn *transport.Conn) {
+		conn.Enqueue(protocol.FrameCatalogSnapshot, transport.Raw(snapshot))
+		conn.Flush()
+		received <- nil
+		_, _, err := conn.Read()
+		received <- err
+	})
+	conn, err := newEndpoint(pki.RoleGateway).Dial(t.Context(), address, pki.RoleGuard)
+	require.NoError(t, err)
+	defer conn.Close()
+	require.NoError(t, <-received)
+	_, payload, err := conn.Read()
+	require.NoError(t, err)
+	require.Equal(t, len(snapshot), len(payload))
+	conn.Send(protocol.FrameCatalogSnapshot, transport.Raw(snapshot[:transport.MaxFrameBytes+1]))
+	require.ErrorContains(t, <-received, "exceeds the limit")
+}

@@ -60,6 +60,8 @@ type Change struct {
 	// FutureContracts replaces the whole list if ReplacesFutureContracts is set.
 	FutureContracts         []Contract
 	ReplacesFutureContracts bool
+	// FutureEdits, from cluster version 1, can replace those two in a decoded change. It edits the list as one plan.
+	FutureEdits PlanEdits
 	// PendingDecreases replaces the whole list.
 	PendingDecreases []PendingDecrease
 	// Silences, in ascending order, change workers that are not in Workers.
@@ -209,6 +211,11 @@ func (h *Change) Code(c *codec.Coder) {
 		h.Survival, h.Traffic, h.Revocations = SurvivalUnset, nil, nil
 		h.ListedModels, h.WorkerCells = nil, nil
 	}
+	if h.ClusterVersion >= futureEditsVersion {
+		h.FutureEdits.Code(c)
+	} else if c.IsDecoding() {
+		h.FutureEdits = nil
+	}
 }
 
 // Catalog is the control state after some change. The zero value is empty.
@@ -322,6 +329,9 @@ func (c *Catalog) applyChange(change *Change, reusesWorkers bool) *Catalog {
 	}
 	if change.ReplacesFutureContracts {
 		next.FutureContracts = change.FutureContracts
+	}
+	if len(change.FutureEdits) > 0 { // ResolvePlans reports edits that do not fit.
+		next.FutureContracts, _ = change.FutureEdits.applyToList(c.FutureContracts)
 	}
 	if change.PlansVersion != 0 {
 		next.PlansVersion, next.Plans = change.PlansVersion, change.Plans

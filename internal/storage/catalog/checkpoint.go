@@ -54,6 +54,7 @@ func (w *CheckpointWriter) EncodeChange(
 		}
 		w.plans = plans
 	}
+	change = change.withFutureEditsOf(current.FutureContracts)
 	entry := codec.Append(nil, change)
 	w.changeBytes += uint64(len(entry))
 	if len(w.remaining.Data) == 0 {

@@ -81,6 +81,9 @@ func findMarginScale(all []claims, room float64) (scale float64) {
 	}
 }
 
+// HasFullMargins reports whether the model has the slots for every default margin.
+func (b *SlotBudget) HasFullMargins() bool { return b.marginScale == 1 }
+
 // GetShare returns the contract's slot share: the mean count of slots that its floor needs.
 func (b *SlotBudget) GetShare(contract *Contract) float64 {
 	return b.model.GetPoolFraction(contract) * float64(b.model.LiveSlots)

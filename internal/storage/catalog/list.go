@@ -99,10 +99,18 @@ func (l List[T]) GetLast() *T {
 }
 
 // All yields the elements in ID order.
-func (l List[T]) All() iter.Seq[*T] {
+func (l List[T]) All() iter.Seq[*T] { return l.AllFrom(0) }
+
+// AllFrom is All without the IDs below first.
+func (l List[T]) AllFrom(first uint64) iter.Seq[*T] {
 	return func(yield func(*T) bool) {
-		for _, c := range l.chunks {
-			for index := range c.elements {
+		firstChunk, _ := l.findChunk(first / chunkIDCount)
+		for _, c := range l.chunks[firstChunk:] {
+			index := 0
+			if c.number == first/chunkIDCount {
+				index, _ = c.findElement(first)
+			}
+			for ; index < len(c.elements); index++ {
 				if !yield(&c.elements[index]) {
 					return
 				}

@@ -59,6 +59,12 @@ func (c *Catalog) GetKey(id protocol.KeyID) *Key { return c.Keys.Get(uint64(id))
 // FindKey returns the key or token with that hash, revoked or not, or nil.
 func (c *Catalog) FindKey(hash SecretHash) *Key { return c.GetKey(c.keysByHash.get(hash)) }
 
+// IsRevoked reports whether the key is revoked, or about to be for the deletion of its tenant.
+func (c *Catalog) IsRevoked(key *Key) bool {
+	tenant := c.GetTenant(key.Tenant)
+	return key.Revoked || tenant != nil && tenant.Deleted
+}
+
 // GetLastKeyID returns the highest ID of a key or token, or 0.
 func (c *Catalog) GetLastKeyID() protocol.KeyID {
 	if last := c.Keys.GetLast(); last != nil {

@@ -36,7 +36,11 @@ func (c *Catalog) ResolveModel(tenant protocol.TenantID, name string, requestID 
 	var selected ModelTarget
 	var weightSum uint64
 	for index, route := range listed.Routes { // This is reservoir sampling.
-		if target := c.FindRouteTarget(route.Model); target.Pool != 0 && route.Weight > 0 {
+		routed := c.FindListedModel(route.Model)
+		if pool := c.FindAdapterPool(routed); pool != nil && len(pool.Tenants) > 0 && !pool.Allows(tenant) {
+			continue // 0.4.0 accepted such an alias.
+		}
+		if target := c.newTarget(route.Model, routed); target.Pool != 0 && route.Weight > 0 {
 			weightSum += uint64(route.Weight)
 			if xxh3.HashSeed(requestID, uint64(index))%weightSum < uint64(route.Weight) {
 				selected = target
@@ -44,6 +48,14 @@ func (c *Catalog) ResolveModel(tenant protocol.TenantID, name string, requestID 
 		}
 	}
 	return selected
+}
+
+// FindAdapterPool returns the entry of an adapter's pool. It is nil if there is none, or if model is nil or no adapter.
+func (c *Catalog) FindAdapterPool(model *ListedModel) *ListedModel {
+	if model == nil || !model.IsAdapter() {
+		return nil
+	}
+	return c.FindListedModel(model.Pool)
 }
 
 // FindRouteTarget returns the adapter or else the pool with that name, whoever may use it.

@@ -176,7 +176,7 @@ func (p Plans) IsEqual(other Plans) bool {
 
 // EncodeChange returns the encoding of change for a reader that has c.
 func (c *Catalog) EncodeChange(change *Change) []byte {
-	return codec.Append(nil, change.withEditsOf(c.Plans))
+	return codec.Append(nil, change.withEditsOf(c.Plans).withFutureEditsOf(c.FutureContracts))
 }
 
 // withEditsOf returns h with edits of base in place of its plans.
@@ -188,8 +188,39 @@ func (h *Change) withEditsOf(base Plans) *Change {
 	return &edited
 }
 
-// ResolvePlans replaces the PlanEdits of change, which follows c, with its Plans.
+// futureEditsVersion is the first cluster version with Change.FutureEdits.
+const futureEditsVersion = 1
+
+// withFutureEditsOf returns h with edits of base in place of its future contracts, if its version has those.
+func (h *Change) withFutureEditsOf(base []Contract) *Change {
+	if !h.ReplacesFutureContracts || h.ClusterVersion < futureEditsVersion {
+		return h
+	}
+	edited := *h
+	edited.ReplacesFutureContracts, edited.FutureContracts = false, nil
+	edited.FutureEdits = PlanEdits{computeEdit(base, &Plan{Contracts: h.FutureContracts})}
+	return &edited
+}
+
+// applyToList is Apply for the one edit of withFutureEditsOf.
+func (e PlanEdits) applyToList(base []Contract) (contracts []Contract, isValid bool) {
+	if len(e) != 1 {
+		return nil, false
+	} else if len(e[0].runs)+len(e[0].reservations) == 0 {
+		return base, true
+	}
+	return e[0].buildContracts(base)
+}
+
+// ResolvePlans replaces the edits of change, which follows c, with its Plans and FutureContracts.
 func (c *Catalog) ResolvePlans(change *Change) error {
+	if len(change.FutureEdits) > 0 {
+		future, isValid := change.FutureEdits.applyToList(c.FutureContracts)
+		if !isValid {
+			return fmt.Errorf("%w: the edits of the future contracts do not fit version %d", codec.ErrMalformed, c.Version)
+		}
+		change.ReplacesFutureContracts, change.FutureContracts, change.FutureEdits = true, future, nil
+	}
 	if len(change.PlanEdits) == 0 {
 		return nil
 	}

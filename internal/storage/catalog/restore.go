@@ -114,7 +114,7 @@ type RestoreReport struct {
 func (c *Catalog) NewRestoreReport() *RestoreReport {
 	report := &RestoreReport{CatalogTime: c.Time}
 	for key := range c.Keys.All() {
-		if key.Revoked {
+		if c.IsRevoked(key) {
 			report.RevokedKeys = append(report.RevokedKeys, key.Hash)
 		}
 	}

@@ -15,6 +15,7 @@ const STATE_COLORS = {
   non_voter: "gray",
   drained: "gray",
   stopping: "gray",
+  offline: "gray",
   recovering: "amber",
   avoided: "amber",
   unconfirmed: "amber",

@@ -1,0 +1,132 @@
+package admin
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/cli/config"
+	"github.com/floorguard/floorguard/internal/guard/control"
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
+)
+
+const (
+	untilHandover = ", ends_at: 2030-01-01T00:00:00Z"
+	fromHandover  = ", starts_at: 2030-01-01T00:00:00Z"
+)
+
+// newCatalogWithZones has 3 workers in 3 zones, each with 16 slots, 300 requests/s and 3,000 tokens/s.
+func newCatalogWithZones() *catalog.Catalog {
+	change := &catalog.Change{
+		Version: 1, Shards: []catalog.Shard{{}}, Settings: []catalog.Settings{catalog.DefaultSettings},
+		Models: []catalog.Model{
+			{ID: 1, Name: "sim", LiveWorkers: 3, LiveSlots: 48, LiveCapacityRPS: 900, LiveCapacityTokens: 9000},
+		},
+	}
+	for index, zone := range []string{"a", "b", "c"} {
+		change.Workers = append(change.Workers, catalog.Worker{
+			ID: protocol.WorkerID(index + 1), ModelID: 1, Health: protocol.WorkerHealthy,
+			Registration: protocol.Registration{Zone: zone, Slots: 16, CapacityRPS: 300, CapacityTokens: 3000},
+		})
+	}
+	return new(catalog.Catalog).Apply(change)
+}
+
+// formatContracts returns a file with a tenant for each of terms.
+func formatContracts(terms ...string) string {
+	var tenants []string
+	for index, text := range terms {
+		tenants = append(tenants, fmt.Sprintf("{name: t%d, contracts: [{model: sim, %s}]}", index, text))
+	}
+	return "tenants: [" + strings.Join(tenants, ", ") + "]"
+}
+
+func TestLargerContractOfAnotherPeriodDisablesNoCheck(t *testing.T) {
+	const larger = "floor_rps: 700, deadline_ms: 5000"
+	for terms, message := range map[string]string{
+		"floor_rps: 10, deadline_ms: 500, max_concurrency: 64": "max_concurrency is 64",
+		"floor_rps: 600, deadline_ms: 10, burst: 600":          "if all contracts burst at once",
+	} {
+		_, err := applyFile(t, newCatalogWithZones(), formatContracts(terms+untilHandover, larger+fromHandover), false)
+		require.ErrorContains(t, err, message)
+		_, err = applyFile(t, newCatalogWithZones(), formatContracts(terms+fromHandover, larger+untilHandover), false)
+		require.ErrorContains(t, err, message)
+		require.ErrorContains(t, err, "from 2030-01-01T00:00:00Z")
+	}
+}
+
+func TestZoneSurvivalIsCheckedInEveryPeriod(t *testing.T) {
+	formatFile := func(floorRPS int) string {
+		return "settings: {survive: zone}\n" + formatContracts(
+			fmt.Sprintf("floor_rps: %d, deadline_ms: 500", floorRPS)+untilHandover,
+			"floor_rps: 600, deadline_ms: 500"+fromHandover)
+	}
+	current := mustApplyFile(t, newCatalogWithZones(), formatFile(100), false)
+	current = current.Apply(&catalog.Change{Version: 3, RemovedWorkers: []protocol.WorkerID{3}})
+	require.NoError(t, control.CheckFloorSurvival(current, mustApplyFile(t, current, formatFile(300), false)))
+	require.ErrorContains(t, control.CheckFloorSurvival(current, mustApplyFile(t, current, formatFile(301), false)),
+		"300 requests/s for floors of 301 requests/s")
+}
+
+func TestDefaultConcurrencyIsThatOfTheTightestPeriod(t *testing.T) {
+	const floor = "floor_tokens_per_second: 4000, deadline_ms: 500"
+	getDefault := func(terms ...string) uint32 {
+		return mustApplyFile(t, newCatalogWithZones(), formatContracts(terms...), false).ListContracts()[0].MaxConcurrency
+	}
+	require.Less(t, getDefault(floor, floor), getDefault(floor))
+	require.Equal(t, getDefault(floor), getDefault(floor+untilHandover, floor+fromHandover))
+	require.Equal(t, getDefault(floor, floor), getDefault(floor, floor+untilHandover, floor+fromHandover))
+	require.Equal(t, getDefault(floor, floor), getDefault(floor, floor+fromHandover))
+}
+
+func TestTenantLimitsCountOnlySimultaneousFloors(t *testing.T) {
+	current := newCatalogWithZones()
+	current = current.Apply(&catalog.Change{Models: []catalog.Model{{ID: 2, Name: "next", LiveCapacityRPS: 900}}})
+	formatFile := func(end string) string {
+		return "tenants: [{name: acme, limits: {requests_per_second: 60}, contracts: [" +
+			"{model: sim, floor_rps: 50, deadline_ms: 500" + end + "}, " +
+			"{model: next, floor_rps: 50, deadline_ms: 500" + fromHandover + "}]}]"
+	}
+	mustApplyFile(t, current, formatFile(untilHandover), false)
+	_, err := applyFile(t, current, formatFile(""), false)
+	require.ErrorContains(t, err, `from 2030-01-01T00:00:00Z, tenant "acme": the limit requests_per_second is 60`)
+}
+
+func TestScheduleIsAcceptedExactlyIfEachPeriodIs(t *testing.T) {
+	const firstStart, periodCount = protocol.Window(1_900_000_000), 6
+	isAccepted := func(tenants []config.Tenant) bool {
+		command, err := buildApplyCommand(ApplyRequest{TenantsFile: config.TenantsFile{Tenants: tenants}}, nil)
+		require.NoError(t, err)
+		_, err = control.Preview(newCatalogWithZones(), 1_799_364_000e6, command)
+		return err == nil
+	}
+	counts := map[bool]int{}
+	for seed := range uint64(500) {
+		random, periods := rand.New(rand.NewPCG(seed, 0)), make([][]config.Tenant, periodCount)
+		var schedule []config.Tenant
+		for index := range 2 + random.IntN(6) {
+			floor, first := 1+random.Uint32N(300), random.IntN(periodCount)
+			end := first + 1 + random.IntN(periodCount-first)
+			tenant := config.Tenant{Name: fmt.Sprint("t", index), Contracts: []config.Contract{{
+				Model: "sim", FloorRPS: floor, Burst: 1 + random.Uint32N(floor), DeadlineMS: 50 + random.Uint32N(500),
+				MaxConcurrency: random.Uint32N(2) * random.Uint32N(40),
+			}}}
+			for period := first; period < end; period++ {
+				periods[period] = append(periods[period], tenant)
+			}
+			tenant.Contracts = slices.Clone(tenant.Contracts)
+			tenant.Contracts[0].StartsAt = (firstStart + protocol.Window(first)).ToBound()
+			tenant.Contracts[0].EndsAt = (firstStart + protocol.Window(end)).ToBound()
+			schedule = append(schedule, tenant)
+		}
+		expected := !slices.ContainsFunc(periods, func(tenants []config.Tenant) bool { return !isAccepted(tenants) })
+		require.Equal(t, expected, isAccepted(schedule), "seed %d", seed)
+		counts[expected]++
+	}
+	require.Greater(t, min(counts[true], counts[false]), 100)
+}

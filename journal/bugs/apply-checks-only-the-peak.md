@@ -1,0 +1,10 @@
+# `apply` checked only the period with the highest floors
+
+- **Found by** an independent tester (a model) of contracts and the catalog.
+- **Symptom.** A larger contract next month turned off the checks of `max_concurrency`, bursts and `survive: zone` for today. It also lowered today's default `max_concurrency`, and counted in a tenant's `limits`.
+- **Cause.** Those checks saw one plan, of the highest floors. The default and the limits summed all contracts, simultaneous or not.
+- **Fix.** Sums of floors, for capacity, zones, shards and limits, are compared in one sweep over the starts and ends. Bursts and concurrency are not sums: a range of periods passes if all its contracts fit together, and is otherwise halved.
+  The default `max_concurrency` is that of the contract's tightest period.
+  The check of capacity had been quadratic: 20,000 different starts took 14 s in a test, during which no lease was renewed.
+- **Cost.** If the halving would visit over 4 million contracts, `apply` refuses and names the remedy.
+- **Test.** `TestScheduleIsAcceptedExactlyIfEachPeriodIs`, `TestLargerContractOfAnotherPeriodDisablesNoCheck`, `TestZoneSurvivalIsCheckedInEveryPeriod`, `TestDefaultConcurrencyIsThatOfTheTightestPeriod`, `TestTenantLimitsCountOnlySimultaneousFloors`.
