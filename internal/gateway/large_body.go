@@ -101,7 +101,7 @@ func (x *exchange) beginParsing(body []byte) bool {
 	}
 	task.BeginTurn()
 	if x.large.IsThrottled {
-		if excess := estimateParsingCost(body) - len(body); excess > 0 {
+		if excess := estimateParsingCost(body, x.Endpoint) - len(body); excess > 0 {
 			if !x.throttleAfterRead(excess) {
 				return false
 			}

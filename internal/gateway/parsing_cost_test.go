@@ -9,6 +9,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/floorguard/floorguard/internal/gateway/httpserver"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 // largeBodyExchange records what its body is throttled for, besides its size.
@@ -44,4 +45,12 @@ func TestBodyOfManyItemsIsThrottledByItsParsingCost(t *testing.T) {
 			assert.Zero(t, conn.excessBytes, item)
 		}
 	}
+}
+
+func TestTranslatedBodyIsThrottledForItsCheck(t *testing.T) {
+	conn := &largeBodyExchange{body: strings.Repeat("QUJD", 100_000)}
+	x := &exchange{conn: conn, charge: charge{gateway: startTestGateway(t, 1<<30), account: new(account)}}
+	x.Endpoint = protocol.EndpointMessages
+	require.Nil(t, x.readBody())
+	assert.Equal(t, 2*len(conn.body), conn.excessBytes)
 }

@@ -29,6 +29,8 @@ const (
 	maxSequences = 4096
 	// bytesPerJSONItem is the size of plain text that costs a gateway as much as one member, element or escape sequence.
 	bytesPerJSONItem = 16
+	// translatedCostFactor allows for translation.CheckRequest (BenchmarkSummarizeMessages).
+	translatedCostFactor = 3
 	// modelSearchBytes is how much of a body that is too costly to parse is searched for its model.
 	modelSearchBytes = 4096
 )
@@ -97,10 +99,13 @@ type bodyFields struct {
 }
 
 // estimateParsingCost returns the cost of the structure of body, in bytes of plain text. It does not parse.
-func estimateParsingCost(body []byte) int {
+func estimateParsingCost(body []byte, endpoint protocol.Endpoint) int {
 	itemCount := 0
 	for _, delimiter := range []byte(`,[{\`) {
 		itemCount += bytes.Count(body, []byte{delimiter})
+	}
+	if endpoint.IsTranslated() {
+		return translatedCostFactor * max(itemCount*bytesPerJSONItem, len(body))
 	}
 	return itemCount * bytesPerJSONItem
 }

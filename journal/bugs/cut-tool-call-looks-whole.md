@@ -4,7 +4,7 @@
 - **Symptom.** A tool call that the token limit had cut ended as `tool_use`, so an agent ran it without its last argument. On Ollama the cut call was missing, and a strict call with `tool_choice: "none"` was not validated.
 - **Cause.** vLLM and Ollama replace `length` by `tool_calls`, and the worker trusted the `finish_reason`, the count of choices, and that a server obeys `tool_choice`.
 - **Fix.** `backend/outputcheck.go` checks the chat before any translation. A choice with calls that used its whole limit ends with `length`; without a limit, one with truncated arguments does.
-  A forbidden, missing or surplus call is `invalid_output`, and a missing choice `worker_error`. Ollama counts tokens only after its last choice, so that event waits for the count.
+  A forbidden, missing or surplus call is `invalid_output`. So is a missing choice: the first version made that an unbilled `worker_error`, with which any stream would be free on a server that ignores `n`. Ollama counts tokens only after its last choice, so that event waits for the count.
   A Messages stream with arguments that are no object now fails, as the unary response did. The same mistake: two strict calls with Ollama's index 0 were joined, and so not validated.
 - **Rejected.** Failing every call with invalid arguments: in OpenAI's APIs the client parses them, and agents tell the model of its mistake.
 - **Test.** `TestCutToolCallsEndWithTheTokenLimit`, `TestOutputThatViolatesToolChoiceIsAnError`, `TestResponseWithTooFewChoicesIsAFailure`, `TestStrictCallsWithOneIndexAreEachValidated`.

@@ -106,9 +106,9 @@ func TestCutToolCallsEndWithTheTokenLimit(t *testing.T) {
 
 func TestResponseWithTooFewChoicesIsAFailure(t *testing.T) {
 	f := startChatFixture(t, `"content":"a"`, "stop")
-	f.runBothModes(protocol.EndpointChatCompletions, `"n":2`, func(outcome protocol.Outcome, _ string) {
-		assert.Equal(t, protocol.CodeWorkerError, outcome.Cause)
-		assert.False(t, outcome.Billed)
+	f.runBothModes(protocol.EndpointChatCompletions, `"n":2`, func(outcome protocol.Outcome, output string) {
+		assert.Equal(t, protocol.CodeInvalidOutput, outcome.Cause)
+		assert.Equal(t, strings.Contains(output, `"content":"a"`), outcome.Billed, "only delivered output is billed")
 	})
 }
 

@@ -142,11 +142,16 @@ func (t *tokenCounter) favourTenant(tokens core.Tokens) core.Tokens {
 // checkFinished fails if a choice has no finish_reason, which is how Ollama reports an aborted generation.
 // It also fails if a generation lacks a choice.
 func (t *tokenCounter) checkFinished() error {
-	if expected := max(t.expectedChoiceCount, 1); t.choiceCount < expected && t.request.endpoint.GetAPI().Generates() {
-		return fmt.Errorf("the server ended its response with %d of %d choices", t.choiceCount, expected)
-	}
-	if t.unfinishedCount > 0 {
+	switch {
+	case t.choiceCount == 0 && t.request.endpoint.GetAPI().Generates():
+		return errors.New("the server ended its response without a choice")
+	case t.unfinishedCount > 0:
 		return fmt.Errorf("the server ended %d choices without a finish_reason", t.unfinishedCount)
+	case t.choiceCount < t.expectedChoiceCount && t.request.endpoint.GetAPI().Generates():
+		// As an unbilled failure, this would make each stream free on a server that ignores n.
+		return &invalidOutputError{
+			fmt.Sprintf("the model server returned %d of %d choices", t.choiceCount, t.expectedChoiceCount),
+		}
 	}
 	return nil
 }
