@@ -135,15 +135,15 @@ func checkRecording(t *testing.T, data string, record releaseRecord, isRestored 
 	for index := range record.SavedResultCount {
 		c.requireSavedResult(record.APIKeys[0], index)
 	}
-	if isRestored { // The range includes the period that the restore lost.
-		var usage map[string]any
-		require.NoError(t, json.Unmarshal(record.Usage, &usage))
-		usage["final"], usage["lost_data"] = false, true
-		var err error
-		record.Usage, err = json.Marshal(usage)
-		require.NoError(t, err)
+	var usage map[string]any
+	require.NoError(t, json.Unmarshal(record.Usage, &usage))
+	usage["final"] = false // The range has no end.
+	if isRestored {        // It includes the period that the restore lost.
+		usage["lost_data"] = true
 	}
-	requireContainsJSON(t, record.Usage, c.readHistory("usage", "--json"))
+	expectedUsage, err := json.Marshal(usage)
+	require.NoError(t, err)
+	requireContainsJSON(t, expectedUsage, c.readHistory("usage", "--json"))
 	testsupport.WaitUntil(t, waitTimeout, pollInterval, "a new request completes", func() bool {
 		return c.sendCompletion(record.APIKeys, len(record.Tickets)).StatusCode == http.StatusOK
 	})

@@ -74,6 +74,14 @@ groups:
         annotations:
           summary: "{{ $labels.group }} has no reachable leader"
           runbook: docs/runbooks.md#floorguardnoleader
+      - alert: FloorguardCommitsStalled
+        # A deposed leader that is cut off resigns within seconds.
+        expr: max by (group) (floorguard_commit_stall_seconds) > 2
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.group }} has a leader, but commits nothing"
+          runbook: docs/runbooks.md#floorguardcommitsstalled
       - alert: FloorguardReplicaImpaired
         expr: floorguard_has_leader == 0 or floorguard_replica_recovering == 1
         for: 5m

@@ -116,6 +116,18 @@ tests:
               runbook: docs/runbooks.md#floorguardnoleader
   - interval: 1m
     input_series:
+      - {series: 'floorguard_commit_stall_seconds{group="shard-0",instance="g"}', values: 0.004x9 30+60x20}
+    alert_rule_test:
+      - {alertname: FloorguardCommitsStalled, eval_time: 9m}
+      - alertname: FloorguardCommitsStalled
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {severity: critical, group: shard-0}
+            exp_annotations:
+              summary: shard-0 has a leader, but commits nothing
+              runbook: docs/runbooks.md#floorguardcommitsstalled
+  - interval: 1m
+    input_series:
       - {series: 'floorguard_replica_recovering{group="control",instance="g"}', values: 0x9 1x20}
     alert_rule_test:
       - {alertname: FloorguardReplicaImpaired, eval_time: 9m}

@@ -416,6 +416,8 @@ func (g *gateway) getWeight() int {
 // drain waits for the open requests, until DrainTimeout or the end of the epoch, after which none can complete.
 func (g *gateway) drain() {
 	g.config.Ops.SetReadiness(func() error { return errors.New("gateway is shutting down") })
+	g.machine.RecordDrain(g.lock())
+	g.unlock()
 	g.config.Logger.Info("gateway draining", "timeout", g.config.DrainTimeout.String())
 	g.server.DisableKeepAlive()
 	select {

@@ -25,8 +25,6 @@ const (
 	adminIdleTimeout    = 10 * time.Second
 	// usageLeaderTimeout exceeds the timeout of one request to a paused leader, so that its successor is asked too.
 	usageLeaderTimeout = 3 * time.Second
-	// resumeMargin covers a shard that resumes after the control group, in the same restore.
-	resumeMargin = time.Minute
 )
 
 var (
@@ -109,6 +107,7 @@ func (q *usageRangeQuery) sumShards(ctx context.Context) (body []byte, failure *
 		return nil, errUsageUnavailable
 	}
 	var total audit.ShardUsage
+	isFinal := true
 	for index := range current.Shards {
 		shard := &current.Shards[index]
 		if !current.HasOwner(tenant, shard.ID, catalog.OwnerExpired) {
@@ -122,11 +121,9 @@ func (q *usageRangeQuery) sumShards(ctx context.Context) (body []byte, failure *
 			return nil, errUsageUnavailable
 		}
 		total.Rows, total.OpenTickets = append(total.Rows, usage.Rows...), total.OpenTickets+usage.OpenTickets
+		isFinal = isFinal && selected.IsFinal(usage, now, current.Restore.Epoch)
 	}
 	slices.SortFunc(total.Rows, protocol.CompareUsageRows)
-	// The catalog describes only the latest restore, so it cannot show that an earlier range is whole.
-	mayLackData := current.Restore.Epoch != 0 && selected.MayPrecede(current.Restore.ResumedAt.Add(resumeMargin))
-	isFinal := total.OpenTickets == 0 && selected.HasEnded(now) && !mayLackData
 	return q.x.renderUsage(total.Rows, &usagePeriod{bounds.From, bounds.To, isFinal, total.OpenTickets})
 }
 

@@ -99,6 +99,8 @@ func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 			"group",
 			name,
 		)
+		w.writeGauge("commit_stall_seconds", "Time for which this leader has had uncommitted entries, and committed none.",
+			status.CommitStall.Seconds(), "group", name)
 		w.writeGauge("raft_term", "Raft term.", float64(status.Term), "group", name)
 		w.writeGauge("raft_applied_index", "Index of the last applied log entry.", float64(status.Applied), "group", name)
 		if number == protocol.ControlGroup {

@@ -287,7 +287,7 @@ func (c *checker) checkSummary() {
 		expected.Name = tenant.Name
 		c.expect(
 			"Billing: usage equals the billed outcomes",
-			c.Summary.Final && slices.Contains(c.Summary.Tenants, expected),
+			c.Summary.OpenTickets == 0 && !c.Summary.LostData && slices.Contains(c.Summary.Tenants, expected),
 			expected,
 			c.Summary.Tenants,
 		)

@@ -29,7 +29,7 @@ func Collect(ctx context.Context, plan *Plan, directory string) error {
 		if err = errors.Join(err, json.Unmarshal(output, &summary)); err != nil {
 			return err
 		}
-		if summary.Final || time.Now().After(deadline) {
+		if summary.OpenTickets == 0 || time.Now().After(deadline) {
 			break
 		}
 	}

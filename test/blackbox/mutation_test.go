@@ -176,7 +176,7 @@ var mutations = map[string]func(*Record){
 	"A move succeeds":          mutateMoves(func(move *Move) { move.Error = "exit status 1" }),
 	"A moved tenant's":         mutateMoves(func(move *Move) { move.Shard++ }),
 	"Billing: a failure":       mutateAudit("outcome", func(r *AuditRecord) { r.Billed = true }),
-	"Billing: usage":           func(r *Record) { r.Summary.Final = false },
+	"Billing: usage":           func(r *Record) { r.Summary.OpenTickets = 1 },
 	"Billing: /v1/usage":       mutateAudit("outcome", func(r *AuditRecord) { r.CompletionTokens++ }),
 	"Best-effort tenants get ": mutateAudit("outcome", func(r *AuditRecord) { r.Billed = false }),
 }

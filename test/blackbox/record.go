@@ -134,7 +134,8 @@ type ContractReport struct {
 
 // Summary holds the cluster's own statements after the load has ended.
 type Summary struct {
-	Final         bool
+	OpenTickets   int               `json:"open_tickets"`
+	LostData      bool              `json:"lost_data"`
 	Tenants       []Bill            // from `floorguard usage`
 	GatewayBills  []Bill            // from GET /v1/usage
 	Contracts     []ContractReport  // from `floorguard report`

@@ -146,5 +146,6 @@ func (r *scenarioRun) assertLogsIntact() {
 func (r *scenarioRun) assertNoTicketIsOpen() {
 	var usage audit.Usage
 	require.NoError(r.t, history.ReadJSON(filepath.Join(r.directory, history.UsageFile), &usage))
-	assert.True(r.t, usage.Final)
+	assert.Zero(r.t, usage.OpenTickets)
+	assert.False(r.t, usage.LostData)
 }

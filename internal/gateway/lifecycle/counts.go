@@ -32,6 +32,7 @@ type countReporter struct {
 	uncountedAfterCatalog protocol.WindowSpan
 	// firstWindow starts the Counts of every shard, also of one that is added later. It is 0 until then.
 	firstWindow protocol.Window
+	readiness   readinessState
 }
 
 // countingState is what the Counts need of a request.

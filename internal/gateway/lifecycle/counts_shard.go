@@ -21,10 +21,10 @@ type shedCounter struct {
 	// indexes maps an element of open, with a Count of 0, to its index.
 	indexes        map[protocol.Shed]int
 	unacknowledged []protocol.Counts
-	// uncounted and lateResponses are for the next Counts.
-	uncounted     protocol.WindowSpan
-	lateResponses []protocol.LateResponses
-	final         bool
+	// uncounted, unready and lateResponses are for the next Counts.
+	uncounted, unready protocol.WindowSpan
+	lateResponses      []protocol.LateResponses
+	final              bool
 	// oldestUndecided is the earliest arrival of holdWindowOpen at this tick, or 0.
 	oldestUndecided protocol.Time
 }
@@ -73,7 +73,8 @@ func (c *shedCounter) acknowledge(through protocol.Window) {
 
 // hasWork reports whether any Counts are unacknowledged, or a later one will have more than its windows.
 func (c *shedCounter) hasWork() bool {
-	return len(c.unacknowledged)+len(c.open)+len(c.lateResponses) > 0 || c.uncounted != (protocol.WindowSpan{})
+	return len(c.unacknowledged)+len(c.open)+len(c.lateResponses) > 0 ||
+		c.uncounted != (protocol.WindowSpan{}) || c.unready != (protocol.WindowSpan{})
 }
 
 // isFinished reports whether the leader has acknowledged the final Counts.
@@ -149,6 +150,7 @@ func (c *shedCounter) closeWindows(
 		if part == 0 {
 			counts.LateStreams = lateStreams
 			counts.Uncounted, c.uncounted = c.uncounted, protocol.WindowSpan{}
+			counts.Unready, c.unready = c.unready, protocol.WindowSpan{}
 			counts.LateResponses, c.lateResponses = c.lateResponses, nil
 		}
 		c.unacknowledged = append(c.unacknowledged, counts)

@@ -38,6 +38,12 @@ func (m *Machine) CountShed(now time.Duration, shed protocol.Shed) {
 // Its window becomes incomplete on every shard.
 func (m *Machine) RecordUncounted(now time.Duration) { m.counts.recordUncounted(now) }
 
+// RecordDrain reports that the gateway fails its readiness check from now on.
+func (m *Machine) RecordDrain(now time.Duration) {
+	m.setTime(now)
+	m.counts.recordDrain()
+}
+
 // GetUnreportedWindows returns them, including the part of Config.Unreported that no shard has taken.
 func (m *Machine) GetUnreportedWindows() UnreportedWindows { return m.counts.getUnreportedWindows() }
 

@@ -50,6 +50,7 @@ func (m *Machine) runTick() {
 	}
 	m.Workers.tick()
 	m.registrar.tick()
+	m.counts.recordReadiness()
 	for _, s := range m.shards {
 		m.tickShard(s)
 	}

@@ -33,10 +33,11 @@ type RetireResult struct {
 }
 
 // listSilentGateways returns the open registrations that are silent on every shard whose leader has answered.
+// A leader that commits nothing cannot know that.
 func listSilentGateways(current *catalog.Catalog, shardReports []replicaReport) (silent catalog.Gateways) {
 	reportCount, silenceCounts := 0, map[protocol.Incarnation]int{}
 	for _, report := range shardReports {
-		if report.HasCounts {
+		if report.HasCounts && !report.isStalled() {
 			reportCount++
 			for _, incarnation := range report.SilentGateways {
 				silenceCounts[incarnation]++
@@ -97,7 +98,9 @@ func (s *server) retireGateways(ctx context.Context, r *request) (any, error) {
 		_, report := buildGroupStatus(current, shard.ID.Group(), reports[shard.ID.Group()])
 		shardReports = append(shardReports, report)
 	}
-	if !slices.ContainsFunc(shardReports, func(report replicaReport) bool { return report.HasCounts }) {
+	if !slices.ContainsFunc(shardReports, func(report replicaReport) bool {
+		return report.HasCounts && !report.isStalled()
+	}) {
 		return nil, newRetryError("no shard leader answers, so it is unknown which gateways are silent")
 	}
 	selected, err := selectGateways(current, listSilentGateways(current, shardReports), &body)
@@ -112,8 +115,27 @@ func (s *server) retireGateways(ctx context.Context, r *request) (any, error) {
 	if !body.StoppedAt.IsZero() {
 		stoppedAt = max(protocol.Time(body.StoppedAt.UnixMicro()), 1)
 	}
+	if err := checkStoppedAt(stoppedAt, selected, shardReports); err != nil {
+		return nil, err
+	}
 	_, _, err = s.executeCommand(ctx, r, control.RetireGateways(incarnations, stoppedAt))
 	return RetireResult{listGatewayNames(selected)}, err
+}
+
+// checkStoppedAt refuses a time at which one of gateways still ran: it counts a window only after that has ended.
+// The windows from its last counts until stoppedAt, in which it may have refused requests, thus stay incomplete.
+func checkStoppedAt(stoppedAt protocol.Time, gateways catalog.Gateways, shardReports []replicaReport) error {
+	for _, gateway := range gateways {
+		var through protocol.Window
+		for _, report := range shardReports {
+			through = max(through, report.CountedThrough[gateway.Incarnation])
+		}
+		if stoppedAt != 0 && stoppedAt.Window() <= through {
+			return fmt.Errorf("--stopped-at %s is too early: the log shows that gateway %q still ran at %s",
+				stoppedAt.UTC().Format(time.RFC3339), gateway.Name, (through + 1).Start().UTC().Format(time.RFC3339))
+		}
+	}
+	return nil
 }
 
 // selectGateways returns those of silent that body selects. A name whose registrations are all closed selects none,

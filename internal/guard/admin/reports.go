@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -27,6 +28,7 @@ type replicaReport struct {
 	Term, Commit uint64
 	Recovering   bool
 	IsDiskLow    bool
+	CommitStall  time.Duration
 	Replicas     []replication.Replica
 	LostHistory  []wal.Gap
 	// CatalogVersion is the version of the member's catalog.
@@ -44,6 +46,7 @@ type replicaReport struct {
 	HasCounts, IsIncomplete bool
 	CountedWindow           protocol.Window
 	SilentGateways          []protocol.Incarnation
+	CountedThrough          map[protocol.Incarnation]protocol.Window
 	// DrainedWorkers, in ascending order, are those that the leader knows to be drained.
 	DrainedWorkers []protocol.WorkerID
 	// Contracts omits those without a request and, in a summary, those without a miss.
@@ -51,6 +54,23 @@ type replicaReport struct {
 	Load      ShardLoad
 	// DecisionRates is omitted from a summary.
 	DecisionRates map[protocol.TenantID]float64
+}
+
+// minCommitStall is the CommitStall from which a group counts as stopped. It is the default of decision_timeout.
+const minCommitStall = time.Second
+
+func (r *replicaReport) isStalled() bool { return r.CommitStall >= minCommitStall }
+
+// listStalledGroups describes each group whose leader commits nothing.
+func listStalledGroups(current *catalog.Catalog, reports map[uint32][]replicaReport) (problems []string) {
+	for _, group := range listGroupNumbers(current) {
+		if _, report := buildGroupStatus(current, group, reports[group]); report.isStalled() {
+			problems = append(problems, fmt.Sprintf("%s has committed nothing for %s, so it serves no request: "+
+				"a majority of its guards cannot write to their data or watermark disks",
+				protocol.GetGroupName(group), report.CommitStall.Round(time.Second)))
+		}
+	}
+	return problems
 }
 
 // listGroupNumbers returns the control group and every shard's group.
@@ -90,6 +110,7 @@ func (s *server) buildLocalReports(ctx context.Context, isSummary bool) []replic
 			Commit:         status.Commit,
 			Recovering:     status.Recovering,
 			IsDiskLow:      s.node.IsDiskLow(status),
+			CommitStall:    status.CommitStall,
 			Replicas:       status.Replicas,
 			LostHistory:    status.LostHistory,
 			CatalogVersion: current.Version,
@@ -127,7 +148,7 @@ func (s *server) addShardCounts(
 	report.HasCounts = true
 	report.Load = newShardLoad(counts.DecisionRates, s.node.GetShardUtilization(shard))
 	report.IsIncomplete, report.CountedWindow = counts.IsIncomplete, counts.CountedWindow
-	report.SilentGateways = counts.SilentGateways
+	report.SilentGateways, report.CountedThrough = counts.SilentGateways, counts.CountedThrough
 	for index := range counts.Contracts {
 		contract := buildContractReport(&counts.Contracts[index])
 		if !isSummary || len(contract.Misses) > 0 || contract.IdleMiss != "" {

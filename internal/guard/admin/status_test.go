@@ -2,6 +2,7 @@ package admin
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -107,6 +108,28 @@ func TestOnlyAGatewayThatIsSilentOnAllShardsIsRetired(t *testing.T) {
 	assert.ErrorContains(t, err, `"partitioned" has sent counts`)
 	_, err = selectNames("unknown")
 	assert.ErrorContains(t, err, "not registered")
+}
+
+func TestGatewayIsNotRetiredBeforeItsLastCounts(t *testing.T) {
+	gateways := catalog.Gateways{{Incarnation: 7, Name: "killed"}}
+	reports := []replicaReport{{}, {CountedThrough: map[protocol.Incarnation]protocol.Window{7: 59}}}
+	assert.NoError(t, checkStoppedAt(0, gateways, reports))
+	assert.NoError(t, checkStoppedAt(protocol.Window(60).Start(), gateways, reports))
+	assert.ErrorContains(t, checkStoppedAt(protocol.Window(60).Start()-1, gateways, reports),
+		`gateway "killed" still ran at 1970-01-01T00:01:00Z`)
+}
+
+func TestLeaderThatCommitsNothingIsAProblemAndBlamesNoGateway(t *testing.T) {
+	current := newTestCatalog(1, 2, 3).Apply(&catalog.Change{
+		Gateways: []protocol.GatewayRegistration{{Incarnation: 7, Name: "live", Windows: protocol.WindowSpan{First: 1}}},
+	})
+	status := buildTestStatus(current, func(report *replicaReport) {
+		if report.Group != protocol.ControlGroup {
+			report.CommitStall, report.SilentGateways = time.Minute, []protocol.Incarnation{7}
+		}
+	})
+	assert.Contains(t, status.ClusterProblems[0], "shard-0 has committed nothing for 1m0s, so it serves no request")
+	assert.Empty(t, status.Warnings)
 }
 
 func TestIdleContractWithAMissIsAWarning(t *testing.T) {

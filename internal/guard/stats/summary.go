@@ -35,6 +35,8 @@ type Summary struct {
 	IsIncomplete bool
 	// SilentGateways are the open registrations whose counts have stopped.
 	SilentGateways []protocol.Incarnation
+	// CountedThrough has the last window that each of them has counted, or 0.
+	CountedThrough map[protocol.Incarnation]protocol.Window
 	// DecisionRates has the recent decisions per second of each tenant that had any.
 	DecisionRates map[protocol.TenantID]float64
 }
@@ -103,6 +105,10 @@ func (c *Collector) Summarize(state *ledger.Ledger, current *catalog.Catalog, no
 	}
 	summary.IsIncomplete = len(c.ListGaps(gateways, summary.CountedWindow-MinuteWindowCount+1, now)) > 0
 	summary.SilentGateways = c.ListSilentGateways(gateways, now)
+	summary.CountedThrough = map[protocol.Incarnation]protocol.Window{}
+	for _, id := range summary.SilentGateways {
+		summary.CountedThrough[id] = c.coverage.GetCountedThrough(id)
+	}
 	summary.DecisionRates = c.rates.getRates(state, max(state.Time, now.Start()))
 	overdue := c.countOverdueTickets(state, &current.Clocks)
 	for index := range uint32(len(state.GetAccounts())) {
@@ -130,7 +136,8 @@ func (c *Collector) Summarize(state *ledger.Ledger, current *catalog.Catalog, no
 func (c *Collector) ListSilentGateways(gateways catalog.Gateways, now protocol.Window) (silent []protocol.Incarnation) {
 	for _, gateway := range gateways {
 		expected := now - silenceWindowCount
-		if gateway.IsOpen() && gateway.Windows.First <= expected && !c.coverage.HasCounted(gateway.Incarnation, expected) {
+		if gateway.IsOpen() && gateway.Windows.First <= expected &&
+			c.coverage.GetCountedThrough(gateway.Incarnation) < expected {
 			silent = append(silent, gateway.Incarnation)
 		}
 	}

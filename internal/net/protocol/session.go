@@ -426,6 +426,9 @@ type Counts struct {
 	LateStreams []DecisionID
 	// Uncounted spans earlier or present windows in which the gateway refused requests that no Counts has.
 	Uncounted WindowSpan
+	// Unready spans earlier or present windows in which the gateway failed its readiness check, so that a balancer may
+	// have sent it no request. It exists from cluster version 1.
+	Unready WindowSpan
 	// LateResponses are of any window.
 	LateResponses []LateResponses
 }
@@ -463,6 +466,15 @@ func (s *WindowSpan) Extend(other WindowSpan) {
 	}
 }
 
+func (s *WindowSpan) codeIf(c *codec.Coder, isPresent bool) {
+	if isPresent {
+		codec.Int(c, &s.First)
+		codec.Delta(c, &s.Last, s.First)
+	} else if c.IsDecoding() {
+		*s = WindowSpan{}
+	}
+}
+
 // Code implements codec.Codable.
 func (n *Counts) Code(c *codec.Coder) {
 	codec.Int(c, &n.From)
@@ -471,7 +483,8 @@ func (n *Counts) Code(c *codec.Coder) {
 	hasLateStreams := len(n.LateStreams) > 0
 	// Shard entries of versions 1 to 3 have none of these flags.
 	hasShedFlags, hasUncounted, hasLateResponses := len(n.Shed) > 0, n.Uncounted != WindowSpan{}, len(n.LateResponses) > 0
-	codec.Flags(c, &n.Partial, &n.Final, &hasLateStreams, &hasShedFlags, &hasUncounted, &hasLateResponses)
+	hasUnready := n.Unready != WindowSpan{} && c.GetClusterVersion() >= 1
+	codec.Flags(c, &n.Partial, &n.Final, &hasLateStreams, &hasShedFlags, &hasUncounted, &hasLateResponses, &hasUnready)
 	codec.Slice(c, &n.Shed)
 	for index := range n.Shed {
 		if shed := &n.Shed[index]; hasShedFlags {
@@ -480,12 +493,8 @@ func (n *Counts) Code(c *codec.Coder) {
 			shed.IsOversized, shed.MayBeDuplicate = false, false
 		}
 	}
-	if hasUncounted {
-		codec.Int(c, &n.Uncounted.First)
-		codec.Delta(c, &n.Uncounted.Last, n.Uncounted.First)
-	} else if c.IsDecoding() {
-		n.Uncounted = WindowSpan{}
-	}
+	n.Uncounted.codeIf(c, hasUncounted)
+	n.Unready.codeIf(c, hasUnready)
 	if hasLateResponses {
 		codec.Slice(c, &n.LateResponses)
 	} else if c.IsDecoding() {

@@ -111,14 +111,16 @@ func (h *controlHistory) addChange(change controlChange) {
 	h.timeline.addTenants(change.Time.Window(), change.Tenants)
 	if h.keepsOnlyTimeline {
 		change.Change = &catalog.Change{Version: change.Version, Time: change.Time, Restore: change.Restore,
-			PlansVersion: change.PlansVersion, Plans: change.Plans, PlanEdits: change.PlanEdits}
+			PlansVersion: change.PlansVersion, Plans: change.Plans, PlanEdits: change.PlanEdits,
+			FutureContracts: change.FutureContracts, ReplacesFutureContracts: change.ReplacesFutureContracts}
 	}
-	previousPlans := h.catalog.Plans
+	previous := h.catalog
 	if change.isCheckpoint {
 		h.catalog = new(catalog.Catalog)
 	}
 	if h.catalog = h.catalog.Apply(change.Change); change.PlansVersion != 0 {
-		h.timeline.addPlans(change.Time.Window(), previousPlans, h.catalog.Plans)
+		h.timeline.addMissedBoundaries(change.Time.Window(), previous)
+		h.timeline.addPlans(change.Time.Window(), previous.Plans, h.catalog.Plans)
 	}
 	if !h.keepsOnlyTimeline || change.Restore.Epoch != 0 {
 		h.changes = append(h.changes, change)

@@ -13,6 +13,18 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/record"
 )
 
+// isTenantRangeFinal takes the steps of GET /v1/usage, long after the range.
+func isTenantRangeFinal(t *testing.T, directory string, latest catalog.Restore, query audit.Query) bool {
+	segments, err := audit.Directories{directory}.ListSegments(t.Context(), protocol.ShardID(0).Group())
+	require.NoError(t, err)
+	selected := audit.NewTenantRange(1, query)
+	usage, err := audit.SumShardUsage(t.Context(), 0, segments, selected)
+	require.NoError(t, err)
+	audit.NewTimelineCache(directory).AddRestores(t.Context(), latest, selected, &usage)
+	require.False(t, selected.IsFinal(usage, getTime(5000), latest.Epoch+1), "a replica that lacks a restore")
+	return selected.IsFinal(usage, getTime(5000), latest.Epoch)
+}
+
 func TestPeriodThatARestoreLostIsNotFinal(t *testing.T) {
 	history, data := audittest.NewHistory(1, 1, 1), t.TempDir()
 	appendRestore := func(now float64, epoch protocol.ClusterEpoch, lostAfter, resumedAt float64, loss catalog.LossState) {
@@ -60,6 +72,7 @@ func TestPeriodThatARestoreLostIsNotFinal(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, !test.isLost, usage.Final, test.name)
 		assert.Equal(t, test.isLost, usage.LostData, test.name)
+		assert.Equal(t, usage.Final, isTenantRangeFinal(t, data, history.Catalog.Restore, query), test.name)
 		hasLostRecords, err := log.HasLostData(query)
 		require.NoError(t, err)
 		assert.Equal(t, test.isLost && test.to > 100, hasLostRecords, test.name)

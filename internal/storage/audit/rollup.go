@@ -155,9 +155,7 @@ func (r *rollup) addRecord(next record.Record, selected *filter) {
 
 func findFirstCountedWindow(counts *protocol.Counts) protocol.Window {
 	first := counts.From
-	if counts.Uncounted != (protocol.WindowSpan{}) {
-		first = min(first, counts.Uncounted.First)
-	}
+	first = min(first, cmp.Or(counts.Uncounted.First, first), cmp.Or(counts.Unready.First, first))
 	for _, shed := range counts.Shed {
 		first = min(first, shed.Window)
 	}

@@ -185,4 +185,5 @@ func (r *contractRollup) Code(c *codec.Coder) {
 		codec.Delta(c, id, previous)
 		*isLate = true
 	})
+	r.coverage.CodeUnready(c)
 }

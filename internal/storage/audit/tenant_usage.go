@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 // ErrPruned says that a range needs entries which the source no longer has.
@@ -42,16 +44,41 @@ func NewTenantRange(tenant protocol.TenantID, query Query) TenantRange {
 	return TenantRange{tenant, from, to}
 }
 
-// HasEnded reports whether the range can gain no ticket after now.
-func (r TenantRange) HasEnded(now protocol.Time) bool { return now > r.To+decisionDelay }
-
-// MayPrecede reports whether a decision of the range can have been logged before instant.
-func (r TenantRange) MayPrecede(instant protocol.Time) bool { return r.From-decisionLead < instant }
-
 // ShardUsage is one shard's part of the bills of a TenantRange. Several rows can have one model and class.
 type ShardUsage struct {
 	Rows        []protocol.UsageRow `json:"rows"`
 	OpenTickets int64               `json:"open_tickets"`
+	// MayLackData says that a restore up to Epoch may have lost a part of the range.
+	MayLackData bool                  `json:"may_lack_data,omitempty"`
+	Epoch       protocol.ClusterEpoch `json:"epoch,omitempty"`
+
+	lastOutcomeTime protocol.Time
+}
+
+// IsFinal reports whether usage, whose read began at now and in epoch, can no longer change.
+func (r TenantRange) IsFinal(usage ShardUsage, now protocol.Time, epoch protocol.ClusterEpoch) bool {
+	return isRangeFinal(r.To, now, usage.OpenTickets, usage.MayLackData || usage.Epoch < epoch)
+}
+
+// AddRestores sets the MayLackData and Epoch of the usage of selected. latest is the Restore of the current catalog.
+func (c *TimelineCache) AddRestores(
+	ctx context.Context,
+	latest catalog.Restore,
+	selected TenantRange,
+	usage *ShardUsage,
+) {
+	if usage.Epoch = latest.Epoch; latest.Epoch == 0 {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	hasLatest := func() bool { return c.history != nil && c.history.catalog.Restore == latest }
+	if !hasLatest() {
+		c.refreshLocked(ctx)
+	}
+	bounds := &filter{from: selected.From, to: selected.To}
+	usage.MayLackData = !hasLatest() || c.history.hasLostData(bounds, usage.lastOutcomeTime) ||
+		slices.ContainsFunc(c.history.gaps, func(gap *controlGap) bool { return gap.mayHideRestore && !gap.precedes(bounds) })
 }
 
 // SumShardUsage is ComputeUsage for the segments of one shard, without the control log, and on about one core.
@@ -81,6 +108,6 @@ func SumShardUsage(
 		usage.Rows = append(usage.Rows,
 			protocol.UsageRow{Model: protocol.ModelID(key.model), Class: protocol.Class(key.class), Usage: *sum})
 	}
-	usage.OpenTickets = openCount
+	usage.OpenTickets, usage.lastOutcomeTime = openCount, s.lastOutcomeTime
 	return usage, err
 }

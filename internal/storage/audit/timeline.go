@@ -77,6 +77,28 @@ func (t *timeline) addTenants(now protocol.Window, tenants []catalog.Tenant) {
 	}
 }
 
+// addMissedBoundaries precedes addPlans. A contract starts and ends at its own times, also if an outage has kept the
+// control group from logging their plans. previous is the catalog before the change in window now.
+func (t *timeline) addMissedBoundaries(now protocol.Window, previous *catalog.Catalog) {
+	setVersion := func(contract *catalog.Contract, next contractVersion) {
+		history := t.getOrCreateHistory(contractKey{contract.Tenant, contract.Model})
+		history.versions = append(history.versions[:history.countVersions(next.from-1)], next)
+	}
+	if latest := previous.Plans.GetLatest(); latest.GetSums().FirstEnd < now {
+		for index := range latest.Contracts {
+			if contract := &latest.Contracts[index]; contract.EndsAt != 0 && contract.EndsAt < now {
+				setVersion(contract, contractVersion{from: contract.EndsAt})
+			}
+		}
+	}
+	for index := range previous.FutureContracts {
+		if contract := &previous.FutureContracts[index]; contract.StartsAt < now {
+			setVersion(contract, contractVersion{contract.StartsAt, *contract})
+			setVersion(contract, contractVersion{from: min(cmp.Or(contract.EndsAt, now), now)})
+		}
+	}
+}
+
 // addPlans takes a change in window now that replaces the plans before with after.
 func (t *timeline) addPlans(now protocol.Window, before, after catalog.Plans) {
 	windows := []protocol.Window{now, now + 1}

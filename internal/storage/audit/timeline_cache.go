@@ -28,24 +28,27 @@ func NewTimelineCache(directories ...string) *TimelineCache {
 func (c *TimelineCache) getTimeline(ctx context.Context, end protocol.Time) *timeline {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.latest.lastTime >= end+decisionLead {
-		return c.latest
+	if c.latest.lastTime < end+decisionLead {
+		c.refreshLocked(ctx)
 	}
+	return c.latest
+}
+
+func (c *TimelineCache) refreshLocked(ctx context.Context) {
 	if c.history == nil {
 		c.history = newControlHistory()
 		c.history.keepsOnlyTimeline = true
 	}
 	segments, err := c.directories.ListSegments(ctx, protocol.ControlGroup)
 	if err != nil {
-		return c.latest
+		return
 	}
 	if err := c.history.extend(ctx, segments); err != nil {
 		c.history = nil // It may have a part of the entries.
-		return c.latest
+		return
 	}
 	c.history.segments = []Segment{{LastIndex: c.history.getLastIndex()}} // The listing holds the unsealed entries.
 	c.latest = c.history.timeline.clone()
-	return c.latest
 }
 
 // hasLossBetween is that of the controlHistory that getTimeline has read.

@@ -97,30 +97,35 @@ func (b bills) getOrCreate(key billKey) *protocol.Usage {
 	return usage
 }
 
+// isRangeFinal reports whether the bills of a range that ends at to can no longer change. They were read from logs
+// that have every entry before now.
+func isRangeFinal(to, now protocol.Time, openCount int64, hasLostData bool) bool {
+	return now > to+decisionDelay && openCount == 0 && !hasLostData
+}
+
+// hasLostData reports whether a restore may have lost a ticket of the range of selected, or its outcome. A ticket that
+// was open at the backup gets a second outcome after the restore.
+func (h *controlHistory) hasLostData(selected *filter, lastOutcomeTime protocol.Time) bool {
+	return h.hasLossBetween(selected.from-decisionLead, max(selected.to+decisionDelay, lastOutcomeTime))
+}
+
 func (s *scan) describePeriod(ctx context.Context, query Query, openCount int64) (Period, error) {
-	// A ticket that was open at the backup gets a second outcome after the restore.
-	lostData := s.log.control.hasLossBetween(s.from-decisionLead, max(s.to+decisionDelay, s.lastOutcomeTime))
+	lostData := s.log.control.hasLostData(&s.filter, s.lastOutcomeTime)
 	if !lostData {
 		if err := s.log.checkHiddenRestore(&s.filter, s.shards); err != nil {
 			return Period{}, err
 		}
 	}
-	period := Period{Final: openCount == 0 && !lostData, OpenTickets: openCount, LostData: lostData}
-	// A control log that ends early can lack a shard, or a tenant's move to one.
-	if control := s.log.control; mayContinue(control.segments) && control.lastTime <= s.to+decisionDelay {
-		period.Final = false
-	}
-	// Cluster time can lag UTC, so a range that has ended by the caller's clock may still gain tickets.
-	if !query.To.IsZero() && s.log.control.lastTime < s.to-decisionDelay {
-		period.Final = false
-	}
+	// Cluster time can lag UTC, and a control log that ends early can lack a shard, or a tenant's move to one.
+	period := Period{OpenTickets: openCount, LostData: lostData}
+	period.Final = isRangeFinal(s.to, s.log.control.lastTime, openCount, lostData)
 	for _, shard := range s.shards {
 		if segments := s.log.shards[shard]; period.Final && mayContinue(segments) {
 			end, err := readEndTime(ctx, segments)
 			if err != nil {
 				return period, err
 			}
-			period.Final = end > s.to+decisionDelay
+			period.Final = isRangeFinal(s.to, end, openCount, lostData)
 		}
 	}
 	if !query.From.IsZero() {

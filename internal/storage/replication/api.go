@@ -146,6 +146,8 @@ type Status struct {
 	Applied uint64
 	// LeaderSilence is the time since the last message from a leader. It has no meaning on the leader.
 	LeaderSilence time.Duration
+	// CommitStall is the time for which the leader has had uncommitted entries, and committed none. It is 0 on others.
+	CommitStall time.Duration
 	// Recovering is true while an empty, damaged or old disk catches up. The state machine is
 	// then out of date and must not answer.
 	Recovering bool

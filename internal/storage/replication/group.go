@@ -61,6 +61,9 @@ type Group struct {
 	leadership      leadership // the last one passed to leaderChanges
 	transferTargets map[MemberID]bool
 	history         historyState
+	// Since stalledAt, the leader has had entries after stalledCommit, its commit index. That is 0 otherwise.
+	stalledCommit uint64
+	stalledAt     time.Duration
 	// The last incoming transfer, which may have ended.
 	importTerm uint64
 	importConn net.Conn
@@ -191,8 +194,13 @@ func (g *Group) unlock() {
 		g.timerDeadline = deadline
 		g.timer.Reset(deadline - g.getTime())
 	}
-	if status := g.node.GetStatus(); status.Leader != g.leadership.leader ||
-		(status.Leader != 0 && status.Term != g.leadership.term) {
+	status := g.node.GetStatus()
+	if status.Leader != g.config.Self || status.LastIndex == status.Commit {
+		g.stalledCommit = 0
+	} else if g.stalledCommit != status.Commit {
+		g.stalledCommit, g.stalledAt = status.Commit, g.getTime()
+	}
+	if status.Leader != g.leadership.leader || (status.Leader != 0 && status.Term != g.leadership.term) {
 		g.leadership = leadership{leader: status.Leader, term: status.Term}
 		g.leaderChanges.push(g.leadership)
 	}
@@ -288,6 +296,9 @@ func (g *Group) GetStatus() Status {
 		Recovering: node.Recovery != wal.CauseNone, Replicas: g.node.ListReplicas(g.getTime()), DiskFreeBytes: freeBytes,
 		IsSuperseded: node.IsSuperseded, LeaderSilence: g.getTime() - node.LeaderContactAt,
 		LostHistory: g.history.lost,
+	}
+	if g.stalledCommit != 0 {
+		status.CommitStall = g.getTime() - g.stalledAt
 	}
 	if g.stopped {
 		status.Leader, status.Err = 0, context.Cause(g.ctx)

@@ -55,9 +55,33 @@ func TestReplicaAcknowledgesNothingWhileItsWatermarkFails(t *testing.T) {
 		assert.Fail(t, "an entry was committed without a watermark")
 	case <-time.After(300 * time.Millisecond):
 	}
+	assert.Greater(t, leader.GetStatus().CommitStall, time.Duration(0))
 	isFailing.Store(false)
 	<-committed
 	c.commitValues(1)
+}
+
+func TestLeaderMeasuresHowLongFullDisksStopItsCommits(t *testing.T) {
+	c := startCluster(t, threeVoters, nil, nil)
+	c.commitValues(1)
+	c.waitForConvergence()
+	setFull := func(isFull bool) {
+		for _, r := range c.listRunning() {
+			r.faults.SetFull(isFull)
+		}
+	}
+	getStall := func() (stall time.Duration) {
+		for _, r := range c.listRunning() {
+			stall = max(stall, r.GetStatus().CommitStall)
+		}
+		return stall
+	}
+	leader := c.waitForLeader()
+	setFull(true)
+	go func() { _, _ = leader.ReadIndex(t.Context()) }()
+	c.waitUntil("the stall is measured", func() bool { return getStall() > 200*time.Millisecond })
+	setFull(false)
+	c.waitUntil("the stall ends", func() bool { return getStall() == 0 })
 }
 
 // The copy of the watermark is what a kill leaves of it.

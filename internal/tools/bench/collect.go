@@ -40,7 +40,7 @@ func (b *Bench) Collect(ctx context.Context) error {
 	var log *audit.Log
 	var usage *audit.Usage
 	deadline := time.Now().Add(plan.Scenario.Client.Drain)
-	for usage == nil || !usage.Final && time.Now().Before(deadline) {
+	for usage == nil || usage.OpenTickets > 0 && time.Now().Before(deadline) {
 		wait.Sleep(ctx, flushDelay)
 		if log, err = remote.Open(ctx, remoteConfig); err != nil {
 			return fmt.Errorf("open the audit log: %w", err)

@@ -42,7 +42,9 @@ type History struct {
 type Shard struct {
 	Ledger  *ledger.Ledger
 	Entries [][]byte
-	encoder record.Encoder
+	// ClusterVersion is that of the next entries.
+	ClusterVersion codec.ClusterVersion
+	encoder        record.Encoder
 }
 
 // NewHistory returns a cluster with the model "sim". Tenant n is "tenant-n", on shard (n-1) modulo
@@ -138,7 +140,7 @@ func (s *Shard) AppendUnchecked(now protocol.Time, lastDecision protocol.Decisio
 func (s *Shard) beginEntry(now protocol.Time) {
 	header := record.Header{Time: now, LeaseUntil: now.Add(catalog.ReservationLease - 100*time.Millisecond),
 		LastDecision: s.Ledger.LastDecision, LastAssignment: s.Ledger.LastAssignment,
-		ArchiveGeneration: s.Ledger.Generation}
+		ArchiveGeneration: s.Ledger.Generation, ClusterVersion: s.ClusterVersion}
 	s.encoder.Begin(s.encoder.Bytes(), header)
 	s.Ledger.Begin(header)
 }

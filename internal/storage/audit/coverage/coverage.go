@@ -29,6 +29,21 @@ type gatewayState struct {
 	final    bool
 	// uncounted spans its protocol.Counts.Uncounted.
 	uncounted protocol.WindowSpan
+	// unready is the union of its protocol.Counts.Unready, as MergeRanges returns it.
+	unready []Range
+}
+
+func (s *gatewayState) addUnready(ranges ...Range) {
+	s.unready = MergeRanges(slices.Concat(s.unready, ranges))
+}
+
+// subtractRanges returns the parts of whole, possibly empty, that are in none of the merged ranges.
+func subtractRanges(whole Range, merged []Range) (parts []Range) {
+	for _, removed := range merged {
+		parts = append(parts, Range{whole.First, min(whole.Last, removed.First-1)})
+		whole.First = max(whole.First, removed.Last+1)
+	}
+	return append(parts, whole)
 }
 
 // Tracker follows the Gateway and Counts records of one shard.
@@ -74,6 +89,9 @@ func (c *Tracker) AddCounts(id protocol.Incarnation, counts *protocol.Counts) {
 		c.uncounted = append(c.uncounted, Range(counts.Uncounted))
 		state.uncounted.Extend(counts.Uncounted)
 	}
+	if counts.Unready != (protocol.WindowSpan{}) {
+		state.addUnready(Range(counts.Unready))
+	}
 	if state.counted.isEmpty() {
 		state.counted = Range{counts.From, counts.From - 1}
 	}
@@ -85,16 +103,14 @@ func (c *Tracker) AddCounts(id protocol.Incarnation, counts *protocol.Counts) {
 // AwaitsCounts reports whether a gateway that is cut off may still keep counts of the range.
 func (c *Tracker) AwaitsCounts() bool { return c.activeWindowsAfter < MaxDelayWindows }
 
-// ListGaps returns the parts of bounds, possibly overlapping, that a gateway has reported as uncounted, that no gateway
-// has counted, or that one of registrations includes but has not counted.
+// ListGaps returns the parts of bounds, possibly overlapping, that a gateway has reported as uncounted, that no ready
+// gateway has counted, or that one of registrations includes but has not counted.
 func (c *Tracker) ListGaps(bounds Range, registrations []protocol.GatewayRegistration) []Range {
-	gaps := slices.Clone(c.uncounted)
-	uncounted := bounds.First
-	for _, state := range c.sortByStart() {
-		gaps = append(gaps, Range{uncounted, state.counted.First - 1})
-		uncounted = max(uncounted, state.counted.Last+1)
+	var served []Range
+	for _, state := range c.gateways {
+		served = append(served, subtractRanges(state.counted, state.unready)...)
 	}
-	gaps = append(gaps, Range{uncounted, math.MaxInt64})
+	gaps := slices.Concat(c.uncounted, subtractRanges(bounds, MergeRanges(ClipRanges(served, bounds))))
 	for _, registration := range registrations {
 		expected := Range{registration.Windows.First, cmp.Or(registration.Windows.Last, math.MaxInt64)}
 		if state := c.gateways[registration.Incarnation]; state != nil && !state.counted.isEmpty() {
@@ -106,10 +122,12 @@ func (c *Tracker) ListGaps(bounds Range, registrations []protocol.GatewayRegistr
 	return ClipRanges(gaps, bounds)
 }
 
-// HasCounted reports whether the counts of a gateway reach window.
-func (c *Tracker) HasCounted(id protocol.Incarnation, window protocol.Window) bool {
-	state := c.gateways[id]
-	return state != nil && !state.counted.isEmpty() && state.counted.Last >= window
+// GetCountedThrough returns the last window that a gateway has counted, or 0.
+func (c *Tracker) GetCountedThrough(id protocol.Incarnation) protocol.Window {
+	if state := c.gateways[id]; state != nil && !state.counted.isEmpty() {
+		return state.counted.Last
+	}
+	return 0
 }
 
 func (c *Tracker) sortByStart() []*gatewayState {
@@ -164,6 +182,7 @@ func (c *Tracker) GetFirstWindow() protocol.Window {
 func (c *Tracker) Prune(first protocol.Window) {
 	c.uncounted = slices.DeleteFunc(c.uncounted, func(gap Range) bool { return gap.Last < first })
 	maps.DeleteFunc(c.gateways, func(_ protocol.Incarnation, state *gatewayState) bool {
+		state.unready = slices.DeleteFunc(state.unready, func(gap Range) bool { return gap.Last < first })
 		return max(state.lastSeen, state.counted.Last) < first
 	})
 }
@@ -185,8 +204,21 @@ func (c *Tracker) Code(coder *codec.Coder) {
 			c.gateways[state.id] = state
 		}
 	})
-	codec.SliceFunc(coder, &c.uncounted, func(coder *codec.Coder, gap *Range) {
-		codec.Int(coder, &gap.First)
-		codec.Delta(coder, &gap.Last, gap.First)
-	})
+	codec.SliceFunc(coder, &c.uncounted, codeRange)
+}
+
+func codeRange(coder *codec.Coder, r *Range) {
+	codec.Int(coder, &r.First)
+	codec.Delta(coder, &r.Last, r.First)
+}
+
+// CodeUnready follows Code, at the end of the data. It writes nothing for the entries of cluster version 0.
+func (c *Tracker) CodeUnready(coder *codec.Coder) {
+	ids := slices.Sorted(maps.Keys(c.gateways))
+	isPresent := slices.ContainsFunc(ids, func(id protocol.Incarnation) bool { return len(c.gateways[id].unready) > 0 })
+	if isPresent || coder.IsDecoding() && coder.GetRemaining() > 0 {
+		for _, id := range ids {
+			codec.SliceFunc(coder, &c.gateways[id].unready, codeRange)
+		}
+	}
 }

@@ -22,6 +22,7 @@ func (c *Tracker) Merge(other *Tracker) {
 		switch {
 		case state == nil:
 			c.gateways[id] = new(*added)
+			c.gateways[id].unready = slices.Clone(added.unready)
 			continue
 		case !state.counted.isEmpty() && !added.counted.isEmpty():
 			state.counted = Range{min(state.counted.First, added.counted.First), max(state.counted.Last, added.counted.Last)}
@@ -30,6 +31,7 @@ func (c *Tracker) Merge(other *Tracker) {
 		}
 		state.lastSeen, state.final = max(state.lastSeen, added.lastSeen), state.final || added.final
 		state.uncounted.Extend(added.uncounted)
+		state.addUnready(added.unready...)
 	}
 }
 

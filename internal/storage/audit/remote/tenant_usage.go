@@ -61,6 +61,7 @@ func (h *handler) serveUsage(request *http.Request, group uint32) ([]byte, error
 	if err != nil {
 		return nil, err
 	}
+	h.Contracts.AddRestores(ctx, h.GetCatalog().Restore, selected, &usage)
 	return json.Marshal(usage)
 }
 

@@ -224,6 +224,7 @@ func (n *Node) IsUnrecoverable() bool {
 // Status describes a Node.
 type Status struct {
 	Leader, Term, Commit, Applied uint64
+	LastIndex                     uint64
 	Tenure                        uint64 // zero unless the replica accepts proposals
 	Recovery                      wal.RecoveryCause
 	Membership                    wal.Membership
@@ -242,6 +243,7 @@ func (n *Node) GetStatus() Status {
 		Term:            n.term,
 		Commit:          n.commit,
 		Applied:         n.log.applied,
+		LastIndex:       n.log.last.index,
 		Tenure:          n.proposer.tenure,
 		Recovery:        n.recovery.cause,
 		Membership:      n.log.membership,

@@ -1,0 +1,8 @@
+# `gateway retire` accepted a time at which the gateway still ran
+
+- **Found by:** an independent tester (a model) who deployed the product as a provider would.
+- **Symptom:** A gateway refused 5 requests without the guards, and was killed. A `--stopped-at` that was rounded down turned `unknown` into a complete 100%, for good.
+- **Cause:** The time was compared only with the gateway's start.
+- **Fix:** It must follow the last window that any shard has from that gateway, which counts a window only after its end. So at least one window stays incomplete. The error names the earliest time.
+- **Cost:** None.
+- **Test:** `TestGatewayIsNotRetiredBeforeItsLastCounts`.
