@@ -81,6 +81,8 @@ func (b *Backend) checkCacheIsolation(ctx context.Context, p *profile, model gjs
 		err := b.checkCacheSalt(ctx, p)
 		if err == nil && p.isSGLang() {
 			err = b.checkSGLangCache(ctx, p)
+		} else if err == nil && p.getServer() == serverVLLM {
+			err = b.checkVLLMSalt(ctx, p)
 		}
 		if b.config.AllowSharedCache && errors.Is(err, ErrRefused) {
 			return nil
@@ -96,6 +98,10 @@ func (b *Backend) checkCacheIsolation(ctx context.Context, p *profile, model gjs
 	default:
 		if err := b.checkSpeculation(ctx); err != nil {
 			return err
+		}
+		if b.hasUnifiedCache(ctx, p) {
+			return fmt.Errorf("%w, because one tenant could fail all requests (--allow-shared-cache accepts that): llama.cpp's "+
+				"slots share one KV cache; start it with --parallel, and without --kv-unified", ErrRefused)
 		}
 	}
 	contextTokens := cmp.Or(b.fetchGenerationSettings(ctx).Get("n_ctx").Int(), model.Get("meta.n_ctx").Int())
@@ -125,19 +131,32 @@ func (b *Backend) checkCacheSalt(ctx context.Context, p *profile) error {
 	return nil
 }
 
-// checkSGLangCache fails for an embedding model with a prefix cache: SGLang accepts its cache_salt, and ignores it.
-func (b *Backend) checkSGLangCache(ctx context.Context, p *profile) error {
-	if p.endpoint != protocol.EndpointEmbeddings {
-		return nil
+// hasUnifiedCache reports whether llama.cpp's slots are shown to share one KV cache. It fails all running requests once
+// that is full. No page reports it, but by default such a server, and no other, clears its idle slots for each request.
+func (b *Backend) hasUnifiedCache(ctx context.Context, p *profile) bool {
+	properties, _ := b.client.fetchReply(ctx, message{path: b.getPropertiesPath()}, b.config.ProbeTimeout)
+	if gjson.GetBytes(properties.body, "total_slots").Int() < 2 {
+		return false
 	}
-	settings := b.fetchStatus(ctx, "/server_info")
-	if settings == "" {
-		settings = b.fetchStatus(ctx, "/get_server_info") // the name in earlier releases
+	// countCachedTokens returns -1 if the count is unknown.
+	countCachedTokens := func(slotID int) int64 {
+		probe := b.buildProbe(p, 1, probeFields{"id_slot": slotID, "cache_prompt": true})
+		result, _ := b.client.fetchReply(ctx, probe, b.config.ProbeTimeout)
+		if count := gjson.GetBytes(result.body, "timings.cache_n"); count.Exists() {
+			return count.Int()
+		}
+		return -1
 	}
-	if gjson.Get(settings, "disable_radix_cache").Bool() {
-		return nil
+	if countCachedTokens(0) < 0 {
+		return false
 	}
-	return newSharedCacheError("SGLang ignores cache_salt in embeddings, and /server_info shows no --disable-radix-cache")
+	const roundCount = 3 // Another worker's request can also replace a slot's tokens.
+	for range roundCount {
+		if countCachedTokens(0) <= 0 || countCachedTokens(1) < 0 || countCachedTokens(0) != 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // checkSpeculation fails unless llama.cpp uses none of sharedSpeculationTypes. No request field turns those off, and a

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -128,4 +129,54 @@ func TestSGLangsEmbeddingsNeedADisabledRadixCache(t *testing.T) {
 	config := startMock(t, nil, routes)
 	config.AllowSharedCache = false
 	require.NoError(t, learnServer(t, config))
+}
+
+func TestSGLangThatIgnoresTheSaltIsRefusedWithoutACacheReport(t *testing.T) {
+	start := func(obeysSalt bool) Config {
+		var unsaltedPrompts sync.Map
+		return startMock(t, nil, map[string]http.HandlerFunc{
+			modelsPath: serveText(sglangModels), "/get_server_info": serveText(`{"dp_size":1}`),
+			"/v1/completions": func(writer http.ResponseWriter, request *http.Request) {
+				if body := gjson.Parse(readBody(request)); !obeysSalt || !body.Get(cacheSaltField).Exists() {
+					unsaltedPrompts.Store(body.Get("prompt").Str, true)
+				}
+				writeFlushed(writer, "{}")
+			},
+			"/generate": func(writer http.ResponseWriter, request *http.Request) {
+				cachedCount := 1 // the BOS token
+				if _, isCached := unsaltedPrompts.Load(gjson.Get(readBody(request), "text").Str); isCached {
+					cachedCount = 256
+				}
+				fmt.Fprintf(writer, `{"meta_info":{"prompt_tokens":300,"cached_tokens":%d}}`, cachedCount)
+			},
+		})
+	}
+	requireSharedCacheRefusal(t, start(false), "SGLang ignores cache_salt")
+	config := start(true)
+	config.AllowSharedCache = false
+	require.NoError(t, learnServer(t, config))
+}
+
+func TestVLLMThatDoesNotKnowTheSaltIsRefused(t *testing.T) {
+	validateSalt := func(writer http.ResponseWriter, request *http.Request) {
+		if gjson.Get(readBody(request), cacheSaltField).IsArray() {
+			writer.WriteHeader(http.StatusBadRequest)
+		}
+		writeFlushed(writer, "{}")
+	}
+	routes := map[string]http.HandlerFunc{
+		modelsPath: serveText(`{"data":[{"id":"m","owned_by":"vllm"}]}`), "/version": serveText(`{"version":"0.9.0"}`),
+		"/v1/chat/completions": validateSalt,
+	}
+	requireSharedCacheRefusal(t, startMock(t, nil, routes), "ignores cache_salt in /v1/completions")
+	routes["/v1/completions"] = validateSalt
+	config := startMock(t, nil, routes)
+	config.AllowSharedCache = false
+	require.NoError(t, learnServer(t, config))
+}
+
+func TestLlamaServerWithAUnifiedCacheIsRefused(t *testing.T) {
+	t.Parallel()
+	config, _ := startLlamaServer(t, "--parallel", "-1", "--ctx-size", "2048") // its default
+	requireSharedCacheRefusal(t, config, "start it with --parallel")
 }

@@ -29,7 +29,7 @@ func TestStreamWhoseOwnSequencesFillAUnifiedCacheIsBilled(t *testing.T) {
 	t.Parallel()
 	const reason = "the delivered output is not billed"
 	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		config, _ := startLlamaServer(t, "--kv-unified", "--ctx-size", "512")
+		config, _ := startLlamaServer(t, "--kv-unified", "--no-cache-idle-slots", "--ctx-size", "512")
 		f := startFixture(t, config, 2, time.Second)
 		result, stream := f.waitForResult(f.submitRequest(protocol.EndpointCompletions,
 			`{"prompt":["a","b"],"max_tokens":5000,"ignore_eos":true,"stream":true}`))

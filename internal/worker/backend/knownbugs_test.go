@@ -74,7 +74,7 @@ func TestLongPromptFailsNoOtherRequestInAUnifiedCache(t *testing.T) {
 	t.Parallel()
 	const reason = "a best-effort prompt has failed a conforming request"
 	knownbug.ExpectIntermittentFailure(t, "if the prompt arrives before the stream's end", func(t *testing.T) {
-		config, _ := startLlamaServer(t, "--kv-unified", "--ctx-size", "2048")
+		config, _ := startLlamaServer(t, "--kv-unified", "--no-cache-idle-slots", "--ctx-size", "2048")
 		f := startFixture(t, config, 2, time.Second)
 		f.priority = protocol.PriorityConforming
 		id := f.submitRequest(protocol.EndpointCompletions, `{"prompt":"a","max_tokens":2000,"stream":true}`)
@@ -120,7 +120,7 @@ const toolCallTemplate = "" +
 func TestConformingOutputFailsNoOtherRequestInAUnifiedCache(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectIntermittentFailure(t, "if the streams overlap for long enough", func(t *testing.T) {
-		config, _ := startLlamaServer(t, "--kv-unified", "--ctx-size", "2048")
+		config, _ := startLlamaServer(t, "--kv-unified", "--no-cache-idle-slots", "--ctx-size", "2048")
 		f := startFixture(t, config, 2, time.Second)
 		f.priority = protocol.PriorityConforming
 		startStream := func(promptTokens, maxTokens int) uint64 {

@@ -19,7 +19,8 @@ import (
 )
 
 const (
-	// schemaTimeout bounds the compilation of a request's schemas, and again the validation of its outputs.
+	// schemaTimeout bounds the processor time of the compilation of a request's schemas, and again that of the
+	// validation of its outputs. Elapsed time would depend on other tenants' schemas.
 	schemaTimeout = 2 * time.Second
 	// cancelledSchemaTimeout applies instead once the job is cancelled, because another job may wait for its slot.
 	cancelledSchemaTimeout = 20 * time.Millisecond
@@ -51,10 +52,16 @@ func mayHaveSchema(body []byte) bool {
 type yieldingContext struct {
 	context.Context
 	resumedAt time.Time
+	// expire ends the context once the goroutine's thread has used maxThreadTime.
+	expire        context.CancelCauseFunc
+	maxThreadTime time.Duration
 }
 
 func (y *yieldingContext) Err() error {
 	if time.Since(y.resumedAt) >= schemaTimeSlice {
+		if schema.GetThreadTime() >= y.maxThreadTime {
+			y.expire(context.DeadlineExceeded)
+		}
 		runtime.Gosched()
 		y.resumedAt = time.Now()
 	}
@@ -63,13 +70,16 @@ func (y *yieldingContext) Err() error {
 
 // runSchemaWork returns net.ErrClosed if work has failed after the job's cancellation ended its context.
 func (c *call) runSchemaWork(work func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(context.Background(), schemaTimeout)
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	ctx, expire := context.WithCancelCause(context.Background())
+	cancel := func() { expire(nil) }
 	defer cancel()
 	if c.schemaContext != nil {
 		defer context.AfterFunc(c.schemaContext, func() { time.AfterFunc(cancelledSchemaTimeout, cancel) })()
 	}
-	err := work(&yieldingContext{ctx, time.Now()})
-	if err != nil && errors.Is(ctx.Err(), context.Canceled) {
+	err := work(&yieldingContext{ctx, time.Now(), expire, schema.GetThreadTime() + schemaTimeout})
+	if err != nil && errors.Is(context.Cause(ctx), context.Canceled) {
 		return net.ErrClosed
 	}
 	return err

@@ -16,6 +16,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/worker/backend/schema"
 	"github.com/floorguard/floorguard/internal/worker/core"
 )
 
@@ -400,4 +401,39 @@ func TestLlamaCppGetsSamplingFieldsThatResembleFatalOnes(t *testing.T) {
 		result, _ := f.runChat(llamaChat + `"max_tokens":1,` + fields + `}`)
 		assert.True(t, result.Outcome.Billed, "%s: %s", fields, result.Body)
 	}
+}
+
+func TestWaitForAProcessorIsNoPartOfTheSchemaTimeout(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, new(call).runSchemaWork(func(ctx context.Context) error {
+		time.Sleep(schemaTimeout + 10*time.Millisecond)
+		return ctx.Err()
+	}))
+}
+
+// Each of the other goroutines runs for 10 ms whenever the match is preempted.
+func TestWaitForAProcessorIsNoPartOfAPatternsTimeout(t *testing.T) {
+	parsed, err := schema.NewCompiler(t.Context()).Parse(`{"pattern":"^(?:(\\w+)*b|a*)$"}`)
+	require.NoError(t, err)
+	validator, err := parsed.Compile()
+	require.NoError(t, err)
+	runtime.LockOSThread()
+	output := `"a"`
+	for duration := time.Duration(0); duration < 12*time.Millisecond; {
+		output = `"a` + output[1:]
+		start := schema.GetThreadTime()
+		require.NoError(t, validator.Validate(t.Context(), output))
+		duration = schema.GetThreadTime() - start
+	}
+	runtime.UnlockOSThread()
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	var isDone atomic.Bool
+	defer isDone.Store(true)
+	for range 40 {
+		go func() {
+			for !isDone.Load() { //nolint:revive // It occupies the processor.
+			}
+		}()
+	}
+	require.NoError(t, validator.Validate(t.Context(), output))
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -28,8 +29,8 @@ type sequenceBatch struct {
 	seed int64
 	// id is the JSON value of the first part's "id".
 	id string
-	// hasMedia makes the first part one choice. checkPromptLengths cannot count the tokens of media, and the server
-	// survives a prompt above its context only with one choice.
+	// hasMedia runs each prompt's first choice alone. checkPromptLengths cannot count the tokens of media, and the
+	// server survives a prompt above its context only with one choice.
 	hasMedia bool
 }
 
@@ -44,8 +45,7 @@ func newSequenceBatch(request *rewrittenRequest, job *core.Job) *sequenceBatch {
 	if !request.isStream {
 		slotCount = 1
 	}
-	hasMedia := request.profile.isLlamaCpp && job.Endpoint == protocol.EndpointChatCompletions &&
-		hasMediaPart(gjson.Get(aliasString(request.body), "messages"))
+	hasMedia := request.profile.isLlamaCpp && hasMediaPrompt(request.body, job.Endpoint)
 	if sequenceCount <= slotCount && !hasMedia {
 		return nil
 	}
@@ -81,6 +81,17 @@ func (o *jsonObject) checkJointSequences(p *profile, job *core.Job) error {
 	return nil
 }
 
+// hasMediaPrompt reports whether a request for llama.cpp has media. In a text completion only an object can.
+func hasMediaPrompt(body []byte, endpoint protocol.Endpoint) bool {
+	prompt := gjson.Get(aliasString(body), endpoint.GetAPI().PromptField)
+	if endpoint == protocol.EndpointChatCompletions {
+		return hasMediaPart(prompt)
+	}
+	return slices.ContainsFunc(listPrompts(prompt), func(element string) bool {
+		return element[0] == '{' && getLastMember(gjson.Parse(element), "multimodal_data").Exists()
+	})
+}
+
 // hasMediaPart reports whether one of a chat's messages has a content part other than text.
 func hasMediaPart(messages gjson.Result) bool {
 	for _, message := range messages.ForEach {
@@ -101,10 +112,12 @@ func (s *sequenceBatch) encodeNextPart() []byte {
 	s.firstIndex = s.endIndex
 	promptIndex, choiceIndex := s.firstIndex/s.choicesPerPrompt, s.firstIndex%s.choicesPerPrompt
 	choiceCount := min(s.choicesPerPrompt-choiceIndex, s.slotCount)
-	if s.hasMedia && s.firstIndex == 0 {
-		choiceCount = 1
-	}
 	promptCount := max(min(s.slotCount/s.choicesPerPrompt, len(s.prompts)-promptIndex), 1)
+	if s.hasMedia {
+		if promptCount = 1; choiceIndex == 0 {
+			choiceCount = 1
+		}
+	}
 	s.endIndex += promptCount * choiceCount
 	if len(s.prompts) > 1 {
 		s.fields.setField("prompt", "["+strings.Join(s.prompts[promptIndex:promptIndex+promptCount], ",")+"]")

@@ -314,3 +314,21 @@ func TestStreamedListWhoseLaterPromptIsRefusedIsBilledForItsOutput(t *testing.T)
 		}
 	}
 }
+
+func TestLlamaServerGetsOneChoiceFirstOfATextCompletionWithMedia(t *testing.T) {
+	const prompt = `{"prompt_string":"a","multimodal_data":["AA"]}`
+	for prompts, expectedCounts := range map[string][]int64{
+		prompt: {1, 2}, "[" + prompt + "]": {1, 2}, `["a",` + prompt + "]": {1, 2, 1, 2}, `{"prompt_string":"a"}`: nil,
+	} {
+		request := &rewrittenRequest{profile: &profile{isLlamaCpp: true}, choicesPerPrompt: 3, message: message{
+			isStream: true, body: []byte(`{"n":3,"prompt":` + prompts + `}`),
+		}}
+		job := &core.Job{SlotCount: 6}
+		job.Endpoint, job.Size.Sequences = protocol.EndpointCompletions, uint32(3*len(listPrompts(gjson.Parse(prompts))))
+		var counts []int64
+		for batch := newSequenceBatch(request, job); batch.hasNextPart(); {
+			counts = append(counts, gjson.GetBytes(batch.encodeNextPart(), "n").Int())
+		}
+		assert.Equal(t, expectedCounts, counts, prompts)
+	}
+}

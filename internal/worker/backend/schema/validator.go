@@ -17,8 +17,10 @@ import (
 const (
 	schemaURL   = "floorguard:///schema"
 	negationURL = "floorguard:///negation"
-	// matchTimeout bounds one match of a pattern, which a context cannot interrupt.
-	matchTimeout = 200 * time.Millisecond
+	// matchTimeout bounds one match of a pattern, which a context cannot interrupt. Each repetition has
+	// matchTimeoutFactor times as long.
+	matchTimeout       = 200 * time.Millisecond
+	matchTimeoutFactor = 3
 	// maxBacktrackingEntries bounds the memory of one match to 32 MiB.
 	maxBacktrackingEntries = 4 << 20
 	// maxStackFrames bounds the recursion of a validation. It is checked once in stackCheckInterval subschemas.
@@ -120,6 +122,8 @@ func (v *Validator) Validate(ctx context.Context, output string) (err error) {
 	if err != nil {
 		return ErrNotJSON
 	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	defer func() {
 		if recover() != nil {
 			err = ErrTooComplex
@@ -184,10 +188,16 @@ func (v *Validator) compilePattern(pattern string) (_ jsonschema.Regexp, err err
 	return nil, err
 }
 
+// MatchString repeats a match that has timed out while it mostly waited for a processor, because the library measures
+// elapsed time.
 func (m matcher) MatchString(text string) bool {
-	isMatch, err := m.Regexp.MatchString(text)
-	if err != nil || m.validator.ctx.Err() != nil {
-		panic(ErrTooComplex)
+	defer func() { m.MatchTimeout = matchTimeout }()
+	for start := GetThreadTime(); ; m.MatchTimeout = min(matchTimeoutFactor*m.MatchTimeout, time.Minute) {
+		isMatch, err := m.Regexp.MatchString(text)
+		if m.validator.ctx.Err() != nil || err != nil && GetThreadTime()-start >= matchTimeout/2 {
+			panic(ErrTooComplex)
+		} else if err == nil {
+			return isMatch
+		}
 	}
-	return isMatch
 }
