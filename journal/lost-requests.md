@@ -35,3 +35,10 @@ We first discarded all such trials. Every server with instant outputs then got t
 - A stream without a first token for 20 s, beyond its prompt's allowance, fails on a full worker that serves later requests and shows no queue.
 - A unary request without a limit, lost while the server runs others, still waits for `request_timeout`.
 - `lostcalls.go` has 122 lines, of which 35 moved from `monitor.go`. Nothing was added to a request's path but one assignment.
+
+## A full, hung server without counters
+
+Tried and undone: after `--saturated-stall-timeout`, fail one best-effort request without a token limit, so that a probe gets its slot. It failed healthy requests in `TestLongRequestIsNotAHang` (two of its six cases)
+and `TestBufferedToolCallIsNotAHang`: on one slot, no such request could outlast that timeout. The bug stays (`TestUnaryRequestWithoutALimitFailsOnAFullHungServer`).
+
+For a request that a busy vLLM loses, `num_requests_running` could show that one is missing, but not which, unless all others are streams; behind a balancer it is another replica's gauge. That was not built.

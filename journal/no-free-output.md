@@ -50,3 +50,16 @@ So the worker now ends a stream that still generates in the last eighth of its t
 A tenant with a contract can fill the slots with best-effort streams, and preempt them with small in-floor requests. Billing such a stream's delivered part was built (40860d2a) and reverted:
 a failure is not billed, and any tenant above its floor would have paid for failures that the scheduler chose. The checkers could not tell who had preempted, either.
 Preempting the stream that loses least bounds what a tenant can gain this way, but does not remove it.
+
+## A second look at what is still free, and at what is billed
+
+Two promises meet in a stream that fails after output: a failure is not billed, and no output is free. Both can hold only if the worker can tell whose failure it is.
+
+| Case | Examined | Result |
+|---|---|---|
+| A slow server's stream at `request_timeout` is billed | Leaving it unbilled if its tokens came ten times slower than usual | On llama.cpp a tenant's own prompt of 12,000 tokens slowed its stream from 0.19 to 9.4 ms a token, and `n_probs` to 0.65 ms. The rule would be a new way to free output, so it was not built |
+| Ollama's abort after 31 equal tokens is billed | | A tenant can ask for those tokens, and the bytes are the same as a model's own loop |
+| A tenant preempts its own stream | Letting its in-floor request wait, or taking another tenant's stream first | The first misses a deadline for any tenant whose overflow fills a worker. Two tenants defeat either rule, and billing too, by preempting each other's streams. Not built |
+| An unlisted error, or SGLang's abort on NaN, after output | Billing unless a probe fails too | A fault of one request, such as a NaN, passes the probe. Not built |
+
+All remain, as known issues.

@@ -7,4 +7,5 @@
 - **Test.** `TestLlamaServerGetsNoPromptAboveItsContextWithSeveralChoices`, `TestLlamaServerGetsOneChoiceFirstOfAPromptWithMedia`.
 - **Cost.** Such a request first makes one or two local calls, and one more for each long prompt.
   `/tokenize` counts no media, so a chat with media runs its first choice alone, and takes about twice as long.
-- **Open.** Media in a text completion, or in a conforming request that stays unary, are not counted.
+- **Media in a text completion,** which a model's review of this journal listed as open, also run one choice of each prompt first (`TestLlamaServerGetsOneChoiceFirstOfATextCompletionWithMedia`).
+  That was tested on the parts that the worker sends, without a multimodal model. A unary request already gets one sequence in each part.

@@ -167,3 +167,25 @@ func TestStartingWorkerDoesNotDelayASharedServer(t *testing.T) {
 		require.Less(t, longestTime, 75*time.Millisecond, reason)
 	})
 }
+
+func TestUnknownServerThatIgnoresCacheSaltIsRefused(t *testing.T) {
+	t.Parallel()
+	const reason = "the server is accepted"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		config := startMock(t, nil, nil) // It reads no field, and reports no cached tokens.
+		config.AllowSharedCache = false
+		require.ErrorIs(t, learnServer(t, config), ErrRefused, reason)
+	})
+}
+
+func TestUnaryRequestWithoutALimitFailsOnAFullHungServer(t *testing.T) {
+	t.Parallel()
+	const reason = "the request is still open"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		server, config := startEngine(t, "")
+		f := startFixture(t, config, 1, 0)
+		server.isFrozen.Store(true)
+		f.submitRequest(protocol.EndpointChatCompletions, `{}`)
+		require.Eventually(t, func() bool { return !f.backend.hasCalls() }, 2*detectionTime, 10*time.Millisecond, reason)
+	})
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 	"github.com/floorguard/floorguard/internal/worker/core"
 	"github.com/floorguard/floorguard/internal/worker/translation"
 )
@@ -265,5 +266,13 @@ func FuzzTranslationYieldsValidJSON(f *testing.F) {
 		if _, err := encodeStream(t, endpoint, delta, delta); err == nil {
 			translateStream(t, endpoint, delta, delta)
 		}
+	})
+}
+
+func TestSecondTurnOfTheAISDKIsServedWithItsDefaults(t *testing.T) {
+	knownbug.ExpectFailure(t, "refers to a stored item", func(t *testing.T) {
+		id := translateChoice(t, responses, `{"message":{"content":"a"}}`).Get("output.0.id").Raw
+		translateRequest(t, responses, `{"input":[{"role":"user","content":"a"},{"type":"item_reference","id":`+id+`},
+			{"role":"user","content":"b"}]}`)
 	})
 }
