@@ -138,6 +138,10 @@ func (b *Backend) hasUnifiedCache(ctx context.Context, p *profile) bool {
 	if gjson.GetBytes(properties.body, "total_slots").Int() < 2 {
 		return false
 	}
+	if slots := gjson.Parse(b.fetchStatus(ctx, "/slots")); slots.Get("0.is_processing").Bool() ||
+		slots.Get("1.is_processing").Bool() {
+		return false // A probe would wait for that request, and delay the worker's recovery.
+	}
 	// countCachedTokens returns -1 if the count is unknown.
 	countCachedTokens := func(slotID int) int64 {
 		probe := b.buildProbe(p, 1, probeFields{"id_slot": slotID, "cache_prompt": true})

@@ -15,6 +15,7 @@ func TestStreamThatFillsItsOwnContextIsBilled(t *testing.T) {
 	t.Parallel()
 	for flag, prompt := range map[string]string{"--no-kv-unified": `["a","b"]`, "--kv-unified": `"a"`} {
 		config, _ := startLlamaServer(t, flag, "--ctx-size", "512")
+		config.AllowSharedCache = true
 		f := startFixture(t, config, 2, time.Second)
 		result, stream := f.waitForResult(f.submitRequest(protocol.EndpointCompletions,
 			`{"prompt":`+prompt+`,"max_tokens":5000,"ignore_eos":true,"stream":true}`))
