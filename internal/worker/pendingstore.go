@@ -46,7 +46,7 @@ func (a *agent) setPendingStoreLocked(url string) {
 	a.stores.goroutines.Go(func() {
 		for ; ctx.Err() == nil; wait.Sleep(ctx, pendingStoreRetryDelay) {
 			attempt, cancelAttempt := context.WithTimeout(ctx, storeTimeout)
-			err := store.Probe(attempt)
+			err := store.Initialize(attempt)
 			cancelAttempt()
 			if ctx.Err() == nil {
 				a.recordStoreError("cannot write to the result store", err)

@@ -155,7 +155,10 @@ func (a *agent) getStoreLocked(location string) *resultstore.Store {
 		return a.stores.local
 	}
 	if a.stores.shared[location] == nil {
-		a.stores.shared[location] = resultstore.New(location, a.config.getClusterOwner())
+		store := resultstore.New(location, a.config.getClusterOwner())
+		// In cluster version 0 no store is pending, so a new one cannot be told from an unmounted one.
+		store.RequiresMarker = func() bool { return a.endpoint.GetVersions().Get() >= 1 }
+		a.stores.shared[location] = store
 	}
 	return a.stores.shared[location]
 }

@@ -176,13 +176,14 @@ func TestStatusShowsAFailingStoreUntilItIsRepaired(t *testing.T) {
 	require.NoError(t, os.Mkdir(directory, 0o700))
 	waitForProblem(false)
 
-	require.NoError(t, os.RemoveAll(directory))
+	require.NoError(t, os.Rename(directory, directory+"-moved"))
 	require.NoError(t, os.WriteFile(directory, nil, 0o600))
 	request := newEmbeddings(assured, "async", 1)
 	request.isAsync = true
 	require.Equal(t, http.StatusAccepted, c.send(request, nil).status)
 	waitForProblem(true)
 	require.NoError(t, os.Remove(directory))
+	require.NoError(t, os.Rename(directory+"-moved", directory))
 	waitForProblem(false)
 	c.waitUntilClosed(assured, "async")
 	c.requireResult("async", 1)

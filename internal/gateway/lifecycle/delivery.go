@@ -18,6 +18,8 @@ type Delivery struct {
 	HasDeliveredContent bool
 	// hasRetractedContent says that RetractContent was called, and hasRead that any call has sent a Read.
 	hasRetractedContent, hasRead bool
+	// hasStoredPart says that a shared store has returned a part of the output.
+	hasStoredPart bool
 
 	Response []byte
 	// StreamedBytes counts the bytes that were passed to Output.Deliver. OutputBytes is the length
@@ -30,6 +32,10 @@ type Delivery struct {
 
 // getFirstContentTime returns the cluster time at which a stream first delivered generated content, or 0.
 func (d *Delivery) getFirstContentTime() protocol.Time { return d.firstContentTime }
+
+func (d *Delivery) markInStore() { d.hasStoredPart = true }
+
+func (d *Delivery) isInStore() bool { return d.hasStoredPart }
 
 func (d *Delivery) hasSentRead() bool { return d.hasRead }
 

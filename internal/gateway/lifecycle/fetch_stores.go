@@ -59,8 +59,9 @@ func (f *resultFetcher) beginStoreFetch(request *Request, isFinal bool) bool {
 func (f *resultFetcher) bypassSilentWorker(request *Request, worker *catalog.Worker) bool {
 	fetch := &request.call.fetch
 	isDue := fetch.store.retryAt == 0 || f.uptime >= max(fetch.store.retryAt, fetch.lastReceivedAt+lookupFetchTimeout)
-	return worker != nil && worker.Liveness != catalog.Live && !fetch.store.isAbsent && isDue &&
-		f.beginStoreFetch(request, false)
+	// A live worker may be out of this gateway's reach, and a verification restarts the fetch.
+	return worker != nil && (worker.Liveness != catalog.Live || request.Delivery.isInStore()) &&
+		!fetch.store.isAbsent && isDue && f.beginStoreFetch(request, false)
 }
 
 // tickStoreFetch reads as much as the client has room for. Waiting for the client does not count toward the timeout.
@@ -129,6 +130,9 @@ func (f *resultFetcher) handleStoreRead(read *StoreRead, output resultstore.Outp
 	}
 	fetch := &request.call.fetch.store
 	fetch.readID = 0
+	if err == nil {
+		request.Delivery.markInStore()
+	}
 	switch isAbsent := errors.Is(err, resultstore.ErrAbsent); {
 	case err == nil && request.mayBeCredited(f.now):
 		f.tickets.verifyStatus(request, protocol.ReadFailureNone)

@@ -56,3 +56,17 @@ func TestTransferWithADamagedBlockEndsAlthoughItsWorkerHasStopped(t *testing.T) 
 	}
 	require.Equal(t, protocol.ReadUnavailable, request.settlement.readFailure, "the fetch would start again")
 }
+
+func TestFetchThatHasWaitedForALiveWorkerResumesAtTheStore(t *testing.T) {
+	h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
+	h.publish(catalog.Change{ResultStores: []catalog.ResultStore{{URL: "s3://results"}}})
+	request.Attempt.GeneratedID = true
+	handle := h.submit(request)
+	h.update(handle, unsettledOnWorker1)
+	h.runFor(maxFetchTimeout + time.Second)
+	h.answerStoreRead(t, []byte("answer"), nil)
+	require.Equal(t, phaseVerifying, request.phase)
+	h.runFor(protocol.SessionHeartbeatInterval)
+	h.update(handle, unsettledOnWorker1)
+	require.Len(t, h.storeReads, 1)
+}

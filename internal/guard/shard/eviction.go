@@ -44,7 +44,21 @@ func (e *evictor) evictIfDue() {
 
 func (e *evictor) evictRequestIDs() {
 	e.lastEviction = e.step.elapsed
-	e.log.append(&record.Evict{PruneThrough: e.admitter.GetPruneWatermark()})
+	e.log.append(&record.Evict{PruneThrough: e.limitToUnfetchedResults(e.admitter.GetPruneWatermark())})
+}
+
+// limitToUnfetchedResults keeps the request IDs of the results within their workers' retention, which a short
+// request_id_retention would put out of reach.
+func (e *evictor) limitToUnfetchedResults(watermark protocol.Window) protocol.Window {
+	for index := range e.ledger.GetUnsettledCount() {
+		if unsettled := e.ledger.GetUnsettled(index); unsettled.Window <= watermark {
+			worker := e.step.catalog.FindWorkerOrSuccessor(unsettled.Worker)
+			if worker != nil && e.step.getAge(unsettled.CompletedAt) < worker.ResultRetention {
+				watermark = unsettled.Window - 1
+			}
+		}
+	}
+	return max(watermark, e.ledger.PruneThrough)
 }
 
 // pruneExpiredOwners prunes the request IDs of a tenant for which this shard's ownership has expired. Another shard

@@ -55,6 +55,10 @@ var (
 
 // Store is the part of a directory or a bucket that belongs to one owner. It is safe for concurrent use.
 type Store struct {
+	// RequiresMarker, unless nil, reports whether a directory must already have the marker. Without one it may be an empty
+	// mount point, where results would be hidden, and a new marker would make those of the real store count as lost.
+	RequiresMarker func() bool
+
 	location *url.URL
 	// prefix begins the key of each object.
 	owner, prefix  string
@@ -125,12 +129,24 @@ func (s *Store) Prepare(ctx context.Context) error {
 	return s.Probe(ctx)
 }
 
-// Probe writes the marker now. It has data, because a full disk still takes an empty file.
+// Probe writes the marker now.
 func (s *Store) Probe(ctx context.Context) error {
-	err := s.writeObject(ctx, s.prefix+markerKey, func(writer io.Writer) error {
-		_, err := io.WriteString(writer, formatDirectory+"\n")
-		return err
-	})
+	return s.recordPreparation(s.writeObject(ctx, s.prefix+markerKey, writeMarker))
+}
+
+// Initialize is Probe for a new store, regardless of RequiresMarker.
+func (s *Store) Initialize(ctx context.Context) error {
+	return s.recordPreparation(
+		runActionWithinDeadline(ctx, s, func() error { return s.writeAndSync(ctx, s.prefix+markerKey, writeMarker) }))
+}
+
+// writeMarker writes data, because a full disk still takes an empty file.
+func writeMarker(writer io.Writer) error {
+	_, err := io.WriteString(writer, formatDirectory+"\n")
+	return err
+}
+
+func (s *Store) recordPreparation(err error) error {
 	if err == nil {
 		s.preparedAt.Store(new(time.Now()))
 	}
@@ -151,7 +167,14 @@ func (s *Store) Write(ctx context.Context, name Name, output Output) error {
 func (s *Store) getChecksumKey(name Name) string { return s.owner + "/" + name.String() }
 
 func (s *Store) writeObject(ctx context.Context, key string, write func(io.Writer) error) error {
-	return runActionWithinDeadline(ctx, s, func() error { return s.writeAndSync(ctx, key, write) })
+	return runActionWithinDeadline(ctx, s, func() error {
+		if s.IsDirectory() && s.RequiresMarker != nil && s.RequiresMarker() {
+			if _, err := os.Stat(s.GetPath(markerKey)); err != nil {
+				return fmt.Errorf("mount the result store, or create its marker as an empty file if it was emptied: %w", err)
+			}
+		}
+		return s.writeAndSync(ctx, key, write)
+	})
 }
 
 func (s *Store) writeAndSync(ctx context.Context, key string, write func(io.Writer) error) error {

@@ -124,6 +124,9 @@ func (s *sequenceBatch) encodeNextPart() []byte {
 	}
 	if choiceCount < s.choicesPerPrompt {
 		s.fields.setField("n", strconv.Itoa(choiceCount))
+		if s.fields.getField("best_of") != "" { // The server would run that many sequences for each part.
+			s.fields.setField("best_of", strconv.Itoa(choiceCount))
+		}
 		if s.seed >= 0 {
 			// The server adds the index of a choice to the seed.
 			s.fields.setField("seed", strconv.FormatInt(s.seed+int64(choiceIndex), 10))

@@ -54,6 +54,7 @@ type Job struct {
 	isKeyless      bool
 	isPreparing    bool // see Host.SetPreparing
 	isAwaited      bool // see isAwaitedAssured
+	bestEffortKind bestEffortKind
 	maxInputTokens uint32
 	previous, next *Job // in the worker's list for this phase and priority
 	timer          timerheap.Timer[Job]
@@ -151,7 +152,7 @@ func (h *Host) newJob(now protocol.Time, worker *Worker, dispatch *protocol.Disp
 	job.Stream = dispatch.Stream
 	job.reportsOutcome = dispatch.ReportsOutcome && (dispatch.IsGatewaySlow || h.openJobs >= h.limits.MinReportingJobs)
 	job.isKeyless = dispatch.IsKeyless
-	job.isAwaited = isAwaitedAssured(dispatch)
+	job.isAwaited, job.bestEffortKind = isAwaitedAssured(dispatch), getBestEffortKind(dispatch)
 	job.Size = dispatch.Size
 	job.maxInputTokens = dispatch.MaxInputTokens
 	job.SlotCount = worker.getSlotCount(dispatch)

@@ -176,7 +176,7 @@ func (h *Host) retainOutput(job *Job, body []byte) *output {
 	}
 	finished.Assignment = job.Assignment.ID
 	finished.Outcome = job.outcome
-	finished.isAwaited = job.isAwaited
+	finished.isAwaited, finished.bestEffortKind = job.isAwaited, job.bestEffortKind
 	h.store.retain(finished)
 	return finished
 }

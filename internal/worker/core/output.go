@@ -46,7 +46,8 @@ type output struct {
 	// isRestored says that an earlier process may have had readers, which continue without a first Read.
 	isRestored bool
 	// isAwaited says that the output also counts in outputStore.awaitedBytes.
-	isAwaited bool
+	isAwaited      bool
+	bestEffortKind bestEffortKind
 	// appliedExtension is the part of outputStore.extension that Expiry includes, or that preceded its retention.
 	appliedExtension time.Duration
 }

@@ -42,6 +42,8 @@ type outputStore struct {
 	outputs            map[resultcache.Key]*output
 	expiries           timerheap.Heap[output]
 	cache              *resultcache.Cache
+	// bestEffortBytes divides usedBytes by the kinds of the jobs.
+	bestEffortBytes [bestEffortKindCount]int
 	// usedBytes is the sum of tenantBytes, which count the outputs whose jobs have ended.
 	usedBytes   int
 	tenantBytes map[protocol.TenantID]int
@@ -118,6 +120,7 @@ func (s *outputStore) scheduleCheck(stored *output, deadline protocol.Time) {
 }
 
 func (s *outputStore) charge(finished *output, byteCount int) {
+	s.bestEffortBytes[finished.bestEffortKind] += byteCount
 	s.usedBytes += byteCount
 	s.tenantBytes[finished.Tenant] += byteCount
 	if finished.isAwaited {

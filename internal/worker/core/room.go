@@ -23,8 +23,31 @@ const (
 	freeMinimumDivisor = 4
 
 	// The ceilings, in 32nds. The result of an awaited job usually leaves within milliseconds.
-	bestEffortCeiling, awaitedBestEffortCeiling, assuredCeiling, awaitedAssuredCeiling = 20, 22, 30, 32
+	bestEffortCeiling, awaitedBestEffortCeiling, assuredCeiling, awaitedAssuredCeiling = 20, 22, 28, 30
+	// Each kind of best-effort job has this many 32nds above its ceiling, so that no other kind takes all its room.
+	bestEffortReserve = 1
 )
+
+// bestEffortKind indexes outputStore.bestEffortBytes.
+type bestEffortKind uint8
+
+const (
+	notBestEffort bestEffortKind = iota
+	unawaitedBestEffort
+	awaitedBestEffort
+	bestEffortKindCount
+)
+
+func getBestEffortKind(dispatch *protocol.Dispatch) bestEffortKind {
+	switch {
+	case dispatch.Assignment.Priority != protocol.PriorityBestEffort:
+		return notBestEffort
+	case dispatch.IsAwaited:
+		return awaitedBestEffort
+	default:
+		return unawaitedBestEffort
+	}
+}
 
 // getFreeBytes returns what is free below one of the ceilings, or a negative number.
 func (s *outputStore) getFreeBytes(ceiling int) int { return s.maxBytes/32*ceiling - s.usedBytes }
@@ -34,17 +57,19 @@ func isWithinMinimum(tenantBytes, minimum, freeBytes int) bool {
 }
 
 // hasRoom reports whether the tenant may start another job.
-func (s *outputStore) hasRoom(tenant protocol.TenantID, priority protocol.Priority, isAwaited bool) bool {
-	minimum, ceiling := s.maxBytes/assuredMinimumDivisor, assuredCeiling
-	sharedBytes := min(s.maxBytes-s.usedBytes, 2*s.getFreeBytes(ceiling))
-	if priority == protocol.PriorityBestEffort {
+func (s *outputStore) hasRoom(tenant protocol.TenantID, kind bestEffortKind) bool {
+	minimum, freeBytes := s.maxBytes/assuredMinimumDivisor, s.getFreeBytes(assuredCeiling)
+	sharedBytes := min(s.maxBytes-s.usedBytes, 2*freeBytes)
+	if kind != notBestEffort {
 		minimum, sharedBytes = s.maxBytes/bestEffortMinimumDivisor, s.maxBytes/bestEffortLimitDivisor-s.usedBytes
-		if ceiling = bestEffortCeiling; isAwaited {
+		ceiling := bestEffortCeiling
+		if kind == awaitedBestEffort {
 			ceiling = awaitedBestEffortCeiling
 		}
+		freeBytes = max(s.getFreeBytes(ceiling), s.maxBytes/32*bestEffortReserve-s.bestEffortBytes[kind])
 	}
 	return s.usedBytes <= sharedBytes || s.tenantBytes[tenant] <= sharedBytes ||
-		isWithinMinimum(s.tenantBytes[tenant], minimum, s.getFreeBytes(ceiling))
+		isWithinMinimum(s.tenantBytes[tenant], minimum, freeBytes)
 }
 
 // isAwaitedAssured reports whether the job is in its tenant's floor, and its client will fetch the output at once.
@@ -55,7 +80,7 @@ func isAwaitedAssured(dispatch *protocol.Dispatch) bool {
 // hasRoomForJob is hasRoom, except that a job of isAwaitedAssured is refused only if the results of such jobs
 // accumulate too. Other results never refuse it, even if running jobs have taken them past the bound.
 func (s *outputStore) hasRoomForJob(dispatch *protocol.Dispatch) bool {
-	if s.hasRoom(dispatch.Tenant, dispatch.Assignment.Priority, dispatch.IsAwaited) {
+	if s.hasRoom(dispatch.Tenant, getBestEffortKind(dispatch)) {
 		return true
 	}
 	reservedBytes := s.maxBytes / 32 * (awaitedAssuredCeiling - assuredCeiling)
@@ -67,7 +92,7 @@ func (s *outputStore) hasRoomForJob(dispatch *protocol.Dispatch) bool {
 // ListFullTenants returns the tenants whose own results leave no room for a best-effort job, in ascending order.
 func (h *Host) ListFullTenants() (tenants []protocol.TenantID) {
 	for tenant, byteCount := range h.store.tenantBytes {
-		if byteCount > 0 && !h.store.hasRoom(tenant, protocol.PriorityBestEffort, true) {
+		if byteCount > 0 && !h.store.hasRoom(tenant, awaitedBestEffort) {
 			tenants = append(tenants, tenant)
 		}
 	}

@@ -29,3 +29,20 @@ func TestUnfetchedResultsOfAllTenantsStayWithinTheBound(t *testing.T) {
 		}
 	}
 }
+
+func TestContractsUnfetchedResultsLeaveRoomForBestEffortTenants(t *testing.T) {
+	limits := core.NewDefaultLimits()
+	limits.MaxUnfetchedBytes = 16 << 20
+	f, id, body := newFixture(limits, 1, 0), uint64(0), make([]byte, 16<<10)
+	runJob := func(tenant protocol.TenantID, priority protocol.Priority, isAwaited bool) protocol.Outcome {
+		id++
+		return f.runJob(id, body, withPriority(priority), func(d *protocol.Dispatch) {
+			d.Tenant, d.IsAwaited = tenant, isAwaited
+		}).Outcome
+	}
+	for index := range 2000 {
+		runJob(protocol.TenantID(1+index%40), protocol.PriorityConforming, index > 1500)
+	}
+	require.True(t, runJob(100, protocol.PriorityBestEffort, false).Billed)
+	require.True(t, runJob(101, protocol.PriorityBestEffort, true).Billed)
+}

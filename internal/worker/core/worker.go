@@ -153,7 +153,8 @@ func (h *Host) AbortJobs(now protocol.Time, worker *Worker, cause protocol.Code)
 	for job := worker.cancelling.first; job != nil; job = job.next {
 		h.abortJob(now, job, cause)
 	}
-	for worker.storing.first != nil {
+	// A failure of the executor does not concern the jobs that it has finished.
+	for cause != protocol.CodeWorkerError && worker.storing.first != nil {
 		h.abortJob(now, worker.storing.first, cause)
 	}
 }

@@ -78,3 +78,12 @@ func TestRevertedChangeOfTheStoreCompletesAJobThatIsStoredThere(t *testing.T) {
 	require.True(t, f.Results[1].Outcome.Billed)
 	require.Zero(t, f.host.CountUnstoredResults())
 }
+
+func TestFailureOfTheExecutorSparesAJobThatWaitsForTheStore(t *testing.T) {
+	f := newStoringFixture()
+	f.sendDispatch(1)
+	f.completeJob(1)
+	f.host.AbortJobs(f.now, f.worker, protocol.CodeWorkerError)
+	f.host.FinishWrite(f.now, f.takeWrite(t), true)
+	require.True(t, f.Results[1].Outcome.Billed)
+}
