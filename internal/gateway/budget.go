@@ -24,6 +24,8 @@ type view struct {
 	bounds   allowance.Bounds
 	// connectionSum is that of the accounts' ReservedConnections.
 	connectionSum int64
+	// lists is shared with later views.
+	lists *listCache
 }
 
 type tenantAccount struct {
@@ -57,6 +59,9 @@ func (v *view) withCatalog(next *catalog.Catalog, memory protocol.InFloorMemory)
 	}
 	updated := &view{
 		catalog: next, accounts: catalog.Put(v.accounts, added...), bounds: v.bounds, connectionSum: v.connectionSum,
+	}
+	if updated.lists = v.lists; v.lists == nil {
+		updated.lists = new(listCache)
 	}
 	if next.PlansVersion != v.catalog.PlansVersion {
 		updated.updateBounds(memory)

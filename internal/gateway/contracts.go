@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"slices"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/gateway/allowance"
@@ -48,26 +47,32 @@ func newContractObject(state *catalog.Catalog, contract *catalog.Contract) contr
 	return object
 }
 
-// serveContracts lists the tenant's contracts in force, and then those that start later.
-func (x *exchange) serveContracts() *apiError {
-	state, list := x.view.catalog, listObject[contractObject]{"list", []contractObject{}}
-	plan := state.Plans.FindPlan(x.gateway.getClusterTime().Window())
-	for _, contract := range plan.Contracts {
-		if contract.Tenant == x.Attempt.Tenant {
-			object := newContractObject(state, &contract)
-			if model := state.GetModel(contract.Model); model != nil {
-				budget := catalog.NewSlotBudget(model, plan.Contracts)
-				object.ProtectedConcurrency = new(budget.GetConcurrency(&contract))
+// listContracts returns the tenant's contracts in force in window, and then those that start later.
+func (v *view) listContracts(tenant protocol.TenantID, window protocol.Window) []contractObject {
+	state, objects := v.catalog, []contractObject{}
+	plan := state.Plans.FindPlan(window)
+	owned := plan.FindContracts(tenant)
+	for index, concurrency := range v.lists.listConcurrencies(state, plan, owned) {
+		objects = append(objects, newContractObject(state, &owned[index]))
+		objects[index].ProtectedConcurrency = &concurrency
+	}
+	for _, later := range []*catalog.Plan{state.Plans.GetLatest(), {Contracts: state.FutureContracts}} {
+		for _, contract := range later.FindContracts(tenant) {
+			if contract.StartsAt > plan.From {
+				objects = append(objects, newContractObject(state, &contract))
 			}
-			list.Data = append(list.Data, object)
 		}
 	}
-	for _, contract := range slices.Concat(state.Plans.GetLatest().Contracts, state.FutureContracts) {
-		if contract.Tenant == x.Attempt.Tenant && contract.StartsAt > plan.From {
-			list.Data = append(list.Data, newContractObject(state, &contract))
-		}
+	return objects
+}
+
+func (x *exchange) serveContracts() *apiError {
+	contracts := x.view.listContracts(x.Attempt.Tenant, x.gateway.getClusterTime().Window())
+	body, failure := encodeJSON(listObject[contractObject]{"list", contracts})
+	if failure != nil {
+		return failure
 	}
-	return x.serveFromCatalog(list)
+	return x.serveFromCatalog(body)
 }
 
 // addFloorHeaders describes the floor of the request's contract, which it must have.

@@ -14,13 +14,6 @@ type listObject[T any] struct {
 	Data   []T    `json:"data"`
 }
 
-type modelObject struct {
-	ID      string `json:"id"`
-	Object  string `json:"object"`
-	Created int64  `json:"created"`
-	OwnedBy string `json:"owned_by"`
-}
-
 // usageTotals are negative if a range has a credit but not its bill.
 type usageTotals struct {
 	Requests          int64 `json:"billed_requests"`
@@ -97,13 +90,9 @@ func encodeJSON(value any) ([]byte, *apiError) {
 	return encoded, nil
 }
 
-// serveFromCatalog answers on the connection's goroutine with a value that was read from the catalog.
-func (x *exchange) serveFromCatalog(value any) *apiError {
+// serveFromCatalog answers on the connection's goroutine with a body that was read from the catalog.
+func (x *exchange) serveFromCatalog(body []byte) *apiError {
 	if failure := x.requireFreshCatalog(nil); failure != nil {
-		return failure
-	}
-	body, failure := encodeJSON(value)
-	if failure != nil {
 		return failure
 	}
 	conn := x.conn
@@ -112,23 +101,20 @@ func (x *exchange) serveFromCatalog(value any) *apiError {
 	return nil
 }
 
-func newModelObject(name string) modelObject {
-	return modelObject{ID: name, Object: "model", OwnedBy: "floorguard"}
+func appendModelObject(buffer []byte, name string) []byte {
+	buffer = gjson.AppendJSONString(append(buffer, `{"id":`...), name)
+	return append(buffer, `,"object":"model","created":0,"owned_by":"floorguard"}`...)
 }
 
 func (x *exchange) serveModels() *apiError {
-	list := listObject[modelObject]{"list", []modelObject{}}
-	for _, name := range x.view.catalog.ListModelNames(x.Attempt.Tenant) {
-		list.Data = append(list.Data, newModelObject(name))
-	}
-	return x.serveFromCatalog(list)
+	return x.serveFromCatalog(x.view.lists.getModelList(x.view.catalog).getBody(x.Attempt.Tenant))
 }
 
 func (x *exchange) serveModel(name string) *apiError {
 	if x.view.catalog.ResolveModel(x.Attempt.Tenant, name, nil).Pool == 0 {
 		return x.refuseUnknownName(newModelNotFound(name))
 	}
-	return x.serveFromCatalog(newModelObject(name))
+	return x.serveFromCatalog(appendModelObject(nil, name))
 }
 
 // renderUsage takes a nil period for the totals of all time.

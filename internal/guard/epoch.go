@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -228,13 +229,28 @@ func (n *Node) serveControlCall(
 	ctx, cancel := context.WithTimeout(n.ctx, controlCallTimeout)
 	defer cancel()
 	return transport.ServeCall(ctx, stream, message, func() error {
-		_, _, err := n.ExecuteControl(ctx, 0, newCommand())
+		err := n.executeUntilRevoked(ctx, newCommand())
 		if err != nil && ctx.Err() == nil && !errors.Is(err, ErrNotLeader) && !errors.Is(err, ErrOutcomeUnknown) {
 			n.config.Logger.Error("a peer's control command was refused", "peer", peer.Name, "error", err)
 			return nil
 		}
 		return err
 	}) == nil
+}
+
+// executeUntilRevoked repeats command until it revokes no more keys or certificates.
+func (n *Node) executeUntilRevoked(ctx context.Context, command control.Command) (err error) {
+	for hasRevoked := true; hasRevoked && err == nil; {
+		var revokes atomic.Bool
+		_, _, err = n.ExecuteControl(ctx, 0, func(current *catalog.Catalog, change *catalog.Change) error {
+			err := command(current, change)
+			revokes.Store(len(change.Revocations) > 0 ||
+				slices.ContainsFunc(change.Keys, func(key catalog.Key) bool { return key.Revoked }))
+			return err
+		})
+		hasRevoked = revokes.Load()
+	}
+	return err
 }
 
 // supersededError names a group whose local log is of a history that a restore has replaced.

@@ -44,6 +44,9 @@ func (r *router) serveConn(conn *transport.Conn) {
 	limits := workerLimits{conn.GetPeerLimits(), map[protocol.Incarnation]bool{}}
 	getCatalog := func() (*catalog.Catalog, bool) { return r.node.GetCatalog(), r.node.IsCatalogFresh() }
 	handle := func(frame protocol.Frame, payload []byte) error {
+		if frame == protocol.FramePing || frame == protocol.FrameHeartbeats {
+			conn.RecordContact()
+		}
 		err := limits.checkFrame(frame, payload, getCatalog)
 		if errors.Is(err, errUncheckedWorker) {
 			return nil

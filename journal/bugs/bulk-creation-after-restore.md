@@ -7,3 +7,5 @@
 - **Test.** `TestBulkCreationOfTenantsSucceedsJustAfterARestore`, an expected failure.
 - **Epoch and counter, on paper.** The epoch alone takes 32 bits. A tenant ID is 4 bytes of every stored request key and a `uint32` in the learner's published protocol, so the pair needs a second key format and a new protocol version. That adds more than the 45 lines of the clock rule.
 - **A faster clock, on paper.** 400 IDs within 2 s of each restore need 200 ticks a second, because a history cannot know of another from the same backup. 32 bits would then last 248 days.
+- **A block ahead of the clock, on paper.** If a history may use the next L ticks and each later one starts L ticks ahead, two restores within L ticks of each other still overlap. That is the case of a restore that is repeated.
+- **A random block, on paper.** IDs must rise, so each restore could skip at most about 2^26 of them, for 64 restores. Two histories of one backup with 10,000 new tenants each would then overlap once in 3,400 times, and give one tenant another's responses. That is worse than the wait.

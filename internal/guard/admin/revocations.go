@@ -3,12 +3,13 @@ package admin
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/guard/control"
 	"github.com/floorguard/floorguard/internal/net/pki"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
@@ -17,9 +18,8 @@ import (
 const (
 	revocationsPath = "/v1/revocations"
 	// peersPath, followed by a certificate's name, returns whether this guard has a connection to it.
+	// From cluster version 1, a further "/issued" returns the protocol.Time of the latest such certificate, or 0.
 	peersPath = "/v1/node/peers/"
-	// maxRevocationLead bounds the time for which a wrong clock can keep a name from getting a valid certificate.
-	maxRevocationLead = time.Hour
 )
 
 // Revocation revokes the certificates of one name, in any role, that were issued up to a time.
@@ -58,7 +58,11 @@ func (s *server) listRevocations(context.Context, *request) (any, error) {
 }
 
 func (s *server) hasPeer(_ context.Context, r *request) (any, error) {
-	return s.credentials.Revocations.HasPeer(r.PathValue("name")), nil
+	return s.credentials.FindLatestIssueTime(r.PathValue("name")) != 0, nil
+}
+
+func (s *server) getPeerIssueTime(_ context.Context, r *request) (any, error) {
+	return s.credentials.FindLatestIssueTime(r.PathValue("name")), nil
 }
 
 func (s *server) revokeCertificates(ctx context.Context, r *request) (any, error) {
@@ -69,9 +73,9 @@ func (s *server) revokeCertificates(ctx context.Context, r *request) (any, error
 	if err := (pki.Identity{Role: pki.RoleWorker, Name: body.Name}).Validate(); err != nil {
 		return nil, err
 	}
-	if now := s.node.Now().UTC(); body.IssuedUntil.Sub(now).Abs() > maxRevocationLead {
+	if now := s.node.Now().UTC(); body.IssuedUntil.Sub(now).Abs() > control.MaxRevocationLead {
 		return nil, fmt.Errorf("issued_until is %s, expected a time within %s of the cluster's, %s",
-			body.IssuedUntil.UTC().Format(time.RFC3339), maxRevocationLead, now.Format(time.RFC3339))
+			body.IssuedUntil.UTC().Format(time.RFC3339), control.MaxRevocationLead, now.Format(time.RFC3339))
 	}
 	body.IssuedUntil = body.IssuedUntil.UTC()
 	revocation := protocol.Revocation{Name: body.Name, IssuedUntil: protocol.Time(body.IssuedUntil.UnixMicro())}
@@ -79,8 +83,8 @@ func (s *server) revokeCertificates(ctx context.Context, r *request) (any, error
 	if current := s.node.GetCatalog(); current.FindMember(body.Name) != nil {
 		groups = listGroupVoters(current, s.gatherReports(ctx, current, r.token, true))
 	}
-	result := RevocationResult{body, s.isConnectedToAnyGuard(ctx, r.token, body.Name)}
-	before, _, err := s.executeCommand(ctx, r, func(current *catalog.Catalog, change *catalog.Change) error {
+	issuedAt := s.gatherLatestIssueTime(ctx, r.token, body.Name)
+	before, after, err := s.executeCommand(ctx, r, func(current *catalog.Catalog, change *catalog.Change) error {
 		merged, isChanged := current.Revocations.Merge([]protocol.Revocation{revocation})
 		if !isChanged {
 			return nil
@@ -88,14 +92,34 @@ func (s *server) revokeCertificates(ctx context.Context, r *request) (any, error
 			return fmt.Errorf("the cluster has revoked its limit of %d names", protocol.MaxRevocations)
 		}
 		change.Revocations = protocol.Revocations{revocation}
-		return checkMajorityWithout(groups, body.Name)
+		if issuedAt > change.Time { // The certificate already exists, so its issuer's clock is ahead.
+			change.Revocations[0].IssuedUntil = max(revocation.IssuedUntil, issuedAt)
+		}
+		return checkMajorityWithout(s.markRevokedVoters(current, groups), body.Name)
 	})
 	if err != nil {
 		return nil, err
 	}
+	if issuedAt > revocation.IssuedUntil && after.Revocations.Covers(body.Name, issuedAt) {
+		body.IssuedUntil = issuedAt.UTC()
+	}
 	// An earlier attempt of this request has closed the connections.
-	result.WasConnected = result.WasConnected || before.Revocations.Covers(revocation.Name, revocation.IssuedUntil)
-	return result, nil
+	return RevocationResult{body, issuedAt != 0 || before.Revocations.Covers(body.Name, revocation.IssuedUntil)}, nil
+}
+
+// markRevokedVoters returns groups with the guards unavailable that have not connected since their revocation. The
+// reports behind groups may precede that.
+func (s *server) markRevokedVoters(current *catalog.Catalog, groups []groupVoters) (marked []groupVoters) {
+	for _, group := range groups {
+		group.unavailable = maps.Clone(group.unavailable)
+		for _, voter := range group.voters {
+			if current.Revocations.Covers(voter.Name, s.credentials.FindLatestIssueTime(voter.Name)) {
+				group.unavailable[voter.Name] = true
+			}
+		}
+		marked = append(marked, group)
+	}
+	return marked
 }
 
 // checkMajorityWithout refuses to disconnect a guard that a group needs for its majority.
@@ -112,24 +136,27 @@ func checkMajorityWithout(groups []groupVoters, name string) error {
 	return nil
 }
 
-func (s *server) isConnectedToAnyGuard(ctx context.Context, token, name string) bool {
-	if s.credentials.Revocations.HasPeer(name) || name == s.credentials.GetIdentity().Name {
-		return true
-	}
+// gatherLatestIssueTime returns the latest time of issue of a certificate with that name that any guard has a
+// connection to, or 0. In cluster version 0, it is 1 for a certificate that only other guards know.
+func (s *server) gatherLatestIssueTime(ctx context.Context, token, name string) protocol.Time {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
+	current := s.node.GetCatalog()
+	members := listMembers(current)
+	times := make([]protocol.Time, len(members))
 	var calls sync.WaitGroup
-	var isConnected atomic.Bool
-	for _, member := range listMembers(s.node.GetCatalog()) {
+	for index, member := range members {
 		calls.Go(func() {
 			var hasPeer bool
 			call := apiCall{method: http.MethodGet, path: peersPath + name, result: &hasPeer}
+			if current.ClusterVersion >= 1 {
+				call.path, call.result = call.path+"/issued", &times[index]
+			}
 			if s.peers.send(ctx, "https://"+member.AdminAddress, token, call) == nil && hasPeer {
-				isConnected.Store(true)
-				cancel()
+				times[index] = 1
 			}
 		})
 	}
 	calls.Wait()
-	return isConnected.Load()
+	return slices.Max(append(times, s.credentials.FindLatestIssueTime(name)))
 }

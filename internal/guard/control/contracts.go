@@ -94,7 +94,7 @@ func setDefaultConcurrency(
 		}
 		defaults.Contracts = append(defaults.Contracts, contract)
 	}
-	for id, contracts := range groupByModel((&catalog.Plan{Contracts: all}).SelectModels(models).Contracts) {
+	for id, contracts := range catalog.GroupByModel((&catalog.Plan{Contracts: all}).SelectModels(models).Contracts) {
 		lowerToProtectedSlots(&defaults, current.GetModel(id), newPeriodRange(nil, contracts, from))
 	}
 	for index, contract := range listed {

@@ -10,6 +10,9 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
+// MaxRevocationLead bounds the time for which a wrong clock can keep a name from getting a valid certificate.
+const MaxRevocationLead = time.Hour
+
 // maxResumeSpread is how long after the control group a shard may resume as part of the same restore.
 const maxResumeSpread = time.Minute
 
@@ -98,6 +101,7 @@ func findFirstKeyTime(current *catalog.Catalog, shard protocol.ShardID) protocol
 // ApplyRestoreReport repeats the revocations that a restore has lost, and suspends the keys if the report shows that
 // moved data were old. It accepts only a report of the lost period, and none after the acknowledgement, so a gateway
 // has no such power otherwise. No report ends a suspension: a gateway cannot know that it saw the last revocation.
+// The caller repeats the command while it revokes anything, since one change may not hold all.
 func ApplyRestoreReport(report *catalog.RestoreReport) Command {
 	return func(current *catalog.Catalog, change *catalog.Change) error {
 		restore := current.Restore
@@ -120,13 +124,28 @@ func ApplyRestoreReport(report *catalog.RestoreReport) Command {
 		for _, hash := range report.RevokedKeys {
 			isRevoked[hash] = true
 		}
-		for key := range current.Keys.All() {
-			if key.ID <= restore.Suspension.LastKeyID && !key.Revoked && isRevoked[key.Hash] {
-				change.Keys = append(change.Keys, revokeKey(*key))
-			}
-		}
+		revokeKeys(current, change, 0, func(key *catalog.Key) bool {
+			return key.ID <= restore.Suspension.LastKeyID && isRevoked[key.Hash]
+		})
+		change.Revocations = listLostRevocations(current, report.Revocations)
 		return nil
 	}
+}
+
+// listLostRevocations returns those of reported that current lacks, as far as they fit one change and the catalog.
+func listLostRevocations(current *catalog.Catalog, reported protocol.Revocations) (lost protocol.Revocations) {
+	const maxCount = maxRevocationBytes / protocol.MaxNameBytes
+	for _, revocation := range reported {
+		// No revocation of the lost period can be later, so a false report cannot lock a name out for good.
+		revocation.IssuedUntil = min(revocation.IssuedUntil, current.Restore.ResumedAt.Add(MaxRevocationLead))
+		if len(lost) < min(maxCount, protocol.MaxRevocations-len(current.Revocations)) &&
+			len(
+				revocation.Name,
+			) <= protocol.MaxNameBytes && !current.Revocations.Covers(revocation.Name, revocation.IssuedUntil) {
+			lost = append(lost, revocation)
+		}
+	}
+	return lost
 }
 
 // keyIDOrigin is the time from which the first key ID of an epoch counts microseconds. The IDs are below 2^53,

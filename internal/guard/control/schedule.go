@@ -137,14 +137,6 @@ func (r periodRange) walk(visitedCount *int, visit func(periodRange) (isDone boo
 	return r.selectPeriods(r.starts[middle:]).walk(visitedCount, visit)
 }
 
-func groupByModel(contracts []catalog.Contract) map[protocol.ModelID][]catalog.Contract {
-	groups := map[protocol.ModelID][]catalog.Contract{}
-	for _, contract := range contracts {
-		groups[contract.Model] = append(groups[contract.Model], contract)
-	}
-	return groups
-}
-
 // PeriodCheck refuses the contracts after of model if they violate a rule more than those before do. Any subset of
 // contracts that keep the rule must keep it too.
 type PeriodCheck func(model *catalog.Model, before, after []catalog.Contract) error
@@ -153,7 +145,7 @@ type PeriodCheck func(model *catalog.Model, before, after []catalog.Contract) er
 // shortfall, in which the model's usual capacity is unknown.
 func CheckPeriods(before, after *catalog.Catalog, check PeriodCheck) error {
 	from, visitedCount := after.Plans.GetLatest().From, 0
-	earlier, later := groupByModel(before.ListContracts()), groupByModel(after.ListContracts())
+	earlier, later := catalog.GroupByModel(before.ListContracts()), catalog.GroupByModel(after.ListContracts())
 	for index := range after.Models {
 		model := &after.Models[index]
 		if len(later[model.ID]) == 0 {

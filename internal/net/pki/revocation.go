@@ -85,16 +85,20 @@ func (l *RevocationList) RemoveWatch(watch *Watch) {
 	delete(l.watches, watch)
 }
 
-// HasPeer reports whether the certificate of an open connection has that name.
-func (l *RevocationList) HasPeer(name string) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for watch := range l.watches {
+// FindLatestIssueTime returns the latest time of issue of a certificate with that name, among this node's own and
+// those of its open connections, or 0.
+func (c *Credentials) FindLatestIssueTime(name string) (latest protocol.Time) {
+	if name == c.identity.Name {
+		latest = getIssueTime(c.getKeyMaterial().certificate.Leaf)
+	}
+	c.Revocations.mutex.Lock()
+	defer c.Revocations.mutex.Unlock()
+	for watch := range c.Revocations.watches {
 		if watch.Peer.Subject.CommonName == name {
-			return true
+			latest = max(latest, getIssueTime(watch.Peer))
 		}
 	}
-	return false
+	return latest
 }
 
 func (l *RevocationList) closeIfRevoked(watch *Watch) bool {

@@ -15,6 +15,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/base/bufferpool"
@@ -55,6 +56,7 @@ type Conn struct {
 	announcedVersion codec.ClusterVersion
 	// initialExpiry is that of this node's certificate at the start of the handshake.
 	initialExpiry time.Time
+	contactedAt   atomic.Pointer[time.Time]
 	// epochEnd ends with the epoch in which a gateway or a worker was accepted. It is nil on other connections.
 	epochEnd context.Context
 	// payload holds a frame that is larger than the buffered input; missingBytes of it are still to be read.

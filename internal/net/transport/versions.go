@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/pki"
@@ -78,11 +79,16 @@ func (t *VersionTracker) followGuard(version codec.ClusterVersion) {
 	}
 }
 
-// ListPeers returns one element for each open connection.
-func (t *VersionTracker) ListPeers() (peers []PeerSoftware) {
+// RecordContact notes that the peer runs.
+func (c *Conn) RecordContact() { c.contactedAt.Store(new(time.Now())) }
+
+// ListPeers returns one element for each open connection with a handshake or a RecordContact after since. The
+// connection of a machine that has died stays open for minutes.
+func (t *VersionTracker) ListPeers(since time.Time) (peers []PeerSoftware) {
 	for _, watcher := range t.listWatchers() {
-		conn := watcher.conn
-		peers = append(peers, PeerSoftware{conn.Peer.Role, conn.PeerIncarnation, conn.PeerSoftware})
+		if conn := watcher.conn; conn.contactedAt.Load().After(since) {
+			peers = append(peers, PeerSoftware{conn.Peer.Role, conn.PeerIncarnation, conn.PeerSoftware})
+		}
 	}
 	return peers
 }
@@ -94,6 +100,7 @@ func (t *VersionTracker) listWatchers() []*expiryWatcher {
 }
 
 func (t *VersionTracker) addWatcher(watcher *expiryWatcher) {
+	watcher.conn.RecordContact()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.watchers == nil {

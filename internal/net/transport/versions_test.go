@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -42,21 +43,31 @@ func TestRaisedVersionDisconnectsAndStopsOnlyANodeOfTheSameHistory(t *testing.T)
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	accepted := make(chan struct{}, 1)
+	accepted := make(chan *transport.Conn, 1)
 	go guard.Serve(ctx, listener, transport.Server{Roles: []pki.Role{pki.RoleGuard, pki.RoleWorker},
 		HandleConn: func(conn *transport.Conn) {
-			accepted <- struct{}{}
+			accepted <- conn
 			_, _, _ = conn.Read() // It returns once the connection closes.
 		}})
 	conn, err := worker.Dial(ctx, listener.Addr().String(), pki.RoleGuard)
 	require.NoError(t, err)
 	defer conn.Close()
-	<-accepted
+	serverConn := <-accepted
 	software := transport.Software{NodeName: "own", Release: "v1", NewestClusterVersion: codec.NewestClusterVersion}
-	assert.Equal(t, []transport.PeerSoftware{{Role: pki.RoleWorker, Software: software}}, guard.Versions.ListPeers())
+	assert.Equal(
+		t,
+		[]transport.PeerSoftware{{Role: pki.RoleWorker, Software: software}},
+		guard.Versions.ListPeers(time.Time{}),
+	)
+	silentSince := time.Now()
+	assert.Empty(t, guard.Versions.ListPeers(silentSince), "a silent peer may be dead")
+	require.Eventually(t, func() bool {
+		serverConn.RecordContact()
+		return len(guard.Versions.ListPeers(silentSince)) == 1
+	}, time.Minute, time.Millisecond)
 
 	guard.Versions.Set(codec.NewestClusterVersion + 1)
-	assert.Empty(t, guard.Versions.ListPeers())
+	assert.Empty(t, guard.Versions.ListPeers(time.Time{}))
 	_, _, err = conn.Read()
 	require.Error(t, err)
 	expected := &codec.TooOldError{Required: codec.NewestClusterVersion + 1}

@@ -89,6 +89,29 @@ func (c *Catalog) ListModelNames(tenant protocol.TenantID) (names []string) {
 	return slices.DeleteFunc(names, func(name string) bool { return c.ResolveModel(tenant, name, nil).Pool == 0 })
 }
 
+// ListPrivateModelNames returns, for each tenant, the names that ResolveModel accepts for it but not for all.
+func (c *Catalog) ListPrivateModelNames() map[protocol.TenantID][]string {
+	names := map[protocol.TenantID][]string{}
+	for index := range c.ListedModels {
+		model := &c.ListedModels[index]
+		if model.Deleted || c.ResolveModel(0, model.Name, nil).Pool != 0 {
+			continue
+		}
+		tenants := model.Tenants
+		for _, route := range model.Routes { // A public alias of 0.4.0 can lead to a private pool.
+			if pool := c.FindAdapterPool(c.FindListedModel(route.Model)); pool != nil && !model.IsPrivate {
+				tenants = slices.Compact(slices.Sorted(slices.Values(slices.Concat(tenants, pool.Tenants))))
+			}
+		}
+		for _, tenant := range tenants {
+			if c.ResolveModel(tenant, model.Name, nil).Pool != 0 {
+				names[tenant] = append(names[tenant], model.Name)
+			}
+		}
+	}
+	return names
+}
+
 // GetModelName returns the name of a pool or of a listed model, deleted or not. It is empty for an unknown id.
 func (c *Catalog) GetModelName(id protocol.ModelID) string {
 	if pool := c.GetModel(id); pool != nil {

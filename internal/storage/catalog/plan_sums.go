@@ -99,6 +99,15 @@ func (p *Plan) SelectModels(models map[protocol.ModelID]bool) *Plan {
 	return selected
 }
 
+// GroupByModel returns a copy of the contracts of each model, in their order.
+func GroupByModel(contracts []Contract) map[protocol.ModelID][]Contract {
+	groups := map[protocol.ModelID][]Contract{}
+	for _, contract := range contracts {
+		groups[contract.Model] = append(groups[contract.Model], contract)
+	}
+	return groups
+}
+
 // WithContracts returns p with each of contracts, which are in order, replacing or inserted by tenant and model.
 // If that changes nothing, the result shares its list with p.
 func (p *Plan) WithContracts(contracts []Contract) Plan {

@@ -108,11 +108,13 @@ func (c *Catalog) ListRestoredReplicas(shard *Shard, voters []protocol.MemberID)
 type RestoreReport struct {
 	CatalogTime protocol.Time
 	RevokedKeys []SecretHash
+	// Revocations are sent from cluster version 1.
+	Revocations protocol.Revocations
 }
 
 // NewRestoreReport returns the report of a gateway that has this catalog.
 func (c *Catalog) NewRestoreReport() *RestoreReport {
-	report := &RestoreReport{CatalogTime: c.Time}
+	report := &RestoreReport{CatalogTime: c.Time, Revocations: c.Revocations}
 	for key := range c.Keys.All() {
 		if c.IsRevoked(key) {
 			report.RevokedKeys = append(report.RevokedKeys, key.Hash)
@@ -125,6 +127,9 @@ func (c *Catalog) NewRestoreReport() *RestoreReport {
 func (r *RestoreReport) Code(c *codec.Coder) {
 	codec.Int(c, &r.CatalogTime)
 	codec.Slice(c, &r.RevokedKeys)
+	if c.GetClusterVersion() >= 1 {
+		r.Revocations.Code(c)
+	}
 }
 
 // Code implements codec.Codable.
