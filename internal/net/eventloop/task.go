@@ -44,8 +44,11 @@ func (t *Task) BeginTurnWithin(timeout time.Duration) bool {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	return t.beginTurn(ctx.Done(), ctx.Err) == nil
+	return t.BeginTurnContext(ctx) == nil
 }
+
+// BeginTurnContext is BeginTurn, but returns the error of ctx if that ends first.
+func (t *Task) BeginTurnContext(ctx context.Context) error { return t.beginTurn(ctx.Done(), ctx.Err) }
 
 // GetWaitTime returns the time for which the task has waited for its turns.
 func (t *Task) GetWaitTime() time.Duration { return t.waitTime }

@@ -27,6 +27,7 @@ type Driver interface {
 type Backend struct {
 	config         Config
 	driver         Driver
+	loop           *eventloop.Loop
 	worker         *core.Worker
 	maxOutputBytes int
 	recorder       executionlog.Recorder
@@ -63,6 +64,7 @@ func New(config Config, driver Driver, loop *eventloop.Loop, registration protoc
 	b := &Backend{
 		config:         config,
 		driver:         driver,
+		loop:           loop,
 		maxOutputBytes: maxOutputBytes,
 		recorder:       recorder,
 		logger:         logger.With("worker", registration.Name),

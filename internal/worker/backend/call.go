@@ -35,6 +35,8 @@ type call struct {
 	// schemaContext, unless nil, ends when the job is cancelled.
 	schemaContext    context.Context
 	cancelSchemaWork context.CancelFunc
+	// rewriteTurn is nil unless the body is large and best-effort.
+	rewriteTurn *rewriteTurn
 
 	// The driver protects the fields below.
 
@@ -89,6 +91,9 @@ func (b *Backend) Start(now protocol.Time, job *core.Job, body []byte) {
 			job.BeginPreparing()
 		}
 	}
+	if len(body) > maxInlineBytes && job.Assignment.Priority == protocol.PriorityBestEffort {
+		c.rewriteTurn = newRewriteTurn(b.loop, job.Tenant)
+	}
 	if len(body) > maxInlineBytes || c.schemaContext != nil {
 		body := job.TakeBody(body)
 		go func() {
@@ -100,10 +105,13 @@ func (b *Backend) Start(now protocol.Time, job *core.Job, body []byte) {
 	}
 }
 
-// sendCall neither blocks, retains body nor uses the driver.
+// sendCall neither retains body nor uses the driver. It blocks only for a rewriteTurn or for schema work.
 func (b *Backend) sendCall(c *call, body []byte) {
-	var err error
-	c.request, err = b.rewriteRequest(b.profile.Load(), c, body)
+	err := c.rewriteTurn.begin()
+	if err == nil {
+		c.request, err = b.rewriteRequest(b.profile.Load(), c, body)
+	}
+	c.rewriteTurn.end()
 	c.isRewritten.Store(true)
 	if b.recorder != nil {
 		c.id = []byte(uuid.NewString())

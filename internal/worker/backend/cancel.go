@@ -19,6 +19,9 @@ func (b *Backend) Cancel(now protocol.Time, job *core.Job) {
 	if c.cancelSchemaWork != nil {
 		c.cancelSchemaWork()
 	}
+	if c.rewriteTurn != nil {
+		c.rewriteTurn.cancel()
+	}
 	request := c.getRequest()
 	mayFinishPrompt := b.getClosedPromptTokenTime() != 0 && c.contentEventCount == 0 && c.isRewritten.Load()
 	switch {

@@ -93,6 +93,9 @@ func (b *Backend) rewriteRequest(p *profile, c *call, body []byte) (request rewr
 	if err := fields.checkJointSequences(p, job); err != nil {
 		return request, err
 	}
+	if c.schemaContext != nil { // That work waits for a limit of its own.
+		c.rewriteTurn.end()
+	}
 	if request.validator, err = fields.prepareSchemas(p, c); err != nil {
 		return request, err
 	}
