@@ -16,6 +16,10 @@ const requestOverheadBytes = allowance.RequestOverheadBytes
 // queryReserveDivisor sets the fraction of Config.MaxConnections that queries may use beyond the best-effort pool.
 const queryReserveDivisor = 32
 
+// In-floor requests leave one part in acceptReserveDivisor of Config.MaxConnections for new connections. Of the rest,
+// a tenant may hold inFloorRequestsPerFreeOne times what remains free.
+const acceptReserveDivisor, inFloorRequestsPerFreeOne = 16, 32
+
 // view is the immutable state that connection goroutines read without the mutex.
 type view struct {
 	catalog *catalog.Catalog
@@ -47,6 +51,7 @@ type account struct {
 	contractBytes, inFloorLimit, floorRPS atomic.Int64
 	inFloorBytes, bestEffortBytes         atomic.Int64
 	bestEffortRequests, reservedQueries   atomic.Int64
+	inFloorRequests                       atomic.Int64
 	largeBodies                           largeBodyHistory
 }
 
@@ -146,11 +151,21 @@ func (c *charge) add(byteCount, requestCount int64) (withinLimit bool) {
 	freeRequests := c.gateway.getRequestLimit() - c.gateway.requestCount.Add(requestCount)
 	if c.inFloor {
 		tenantBytes, totalBytes := c.account.inFloorBytes.Add(byteCount), c.gateway.inFloorBytes.Add(byteCount)
-		return byteCount <= 0 || c.hasInFloorRoom(tenantBytes, totalBytes, c.byteCount+byteCount)
+		hasConnection := requestCount == 0 || c.countInFloorRequests(requestCount)
+		return byteCount <= 0 || hasConnection && c.hasInFloorRoom(tenantBytes, totalBytes, c.byteCount+byteCount)
 	}
 	hasConnection := c.account.bestEffortRequests.Add(requestCount) <= freeRequests || requestCount == 0
 	freeBytes := c.gateway.memory.bestEffortBytes - c.gateway.bestEffortBytes.Add(byteCount)
 	return c.account.bestEffortBytes.Add(byteCount) <= freeBytes && hasConnection
+}
+
+// countInFloorRequests reports whether the tenant's in-floor requests leave connections for other contracts. Beyond
+// that a new request is refused, since a full gateway would evict an older one, and delay every new connection.
+func (c *charge) countInFloorRequests(requestCount int64) (hasConnection bool) {
+	g := c.gateway
+	limit := int64(g.config.MaxConnections - g.config.MaxConnections/acceptReserveDivisor)
+	freeCount := limit - g.inFloorRequestCount.Add(requestCount)
+	return c.account.inFloorRequests.Add(requestCount) <= inFloorRequestsPerFreeOne*(freeCount+1)
 }
 
 // hasInFloorRoom takes the bytes of the tenant, of all tenants and of the request, each with the new ones.

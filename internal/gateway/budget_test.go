@@ -54,3 +54,18 @@ func TestEachTenantKeepsAShareOfQueriesOnAFullGateway(t *testing.T) {
 		require.True(t, (&charge{gateway: g, account: new(account), isQuery: true}).Reserve(0))
 	}
 }
+
+func TestContractThatNeedsMoreThanAllConnectionsLeavesSomeForOthers(t *testing.T) {
+	g := newTestGateway(2<<30, Config{MaxConnections: 4000})
+	accounts := g.addContracts(2, 10_000)
+	heldCount := 0
+	for range 2 * g.config.MaxConnections {
+		if g.reserveInFloor(accounts[0], 100) {
+			heldCount++
+		}
+	}
+	require.InDelta(t, g.config.MaxConnections*9/10, heldCount, 50)
+	for range 100 {
+		require.True(t, g.reserveInFloor(accounts[1], 100))
+	}
+}

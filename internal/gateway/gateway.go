@@ -189,12 +189,13 @@ type gateway struct {
 	peers      context.Context
 	goroutines sync.WaitGroup
 
-	view            atomic.Pointer[view]
-	inFloorBytes    atomic.Int64
-	bestEffortBytes atomic.Int64
-	requestCount    atomic.Int64 // of both lanes
-	reservedQueries atomic.Int64
-	wasReady        atomic.Bool
+	view                atomic.Pointer[view]
+	inFloorBytes        atomic.Int64
+	bestEffortBytes     atomic.Int64
+	requestCount        atomic.Int64 // of both lanes
+	inFloorRequestCount atomic.Int64
+	reservedQueries     atomic.Int64
+	wasReady            atomic.Bool
 	// wallOffset is an injected fault. The wall clock only feeds a metric.
 	wallOffset atomic.Int64
 

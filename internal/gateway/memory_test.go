@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 )
 
 func newTestGateway(availableBytes int64, config Config) *gateway {
+	config.MaxConnections = cmp.Or(config.MaxConnections, 1<<20)
 	g := &gateway{config: config, memory: divideMemory(availableBytes, &config)}
 	g.view.Store(&view{catalog: new(catalog.Catalog)})
 	return g
@@ -22,7 +24,6 @@ func newTestGateway(availableBytes int64, config Config) *gateway {
 // startTestGateway is newTestGateway with a running event loop.
 func startTestGateway(t *testing.T, availableBytes int64) *gateway {
 	g := newTestGateway(availableBytes, NewDefaultConfig())
-	g.config.MaxConnections = 1000
 	var err error
 	g.loop, err = eventloop.New(0)
 	require.NoError(t, err)

@@ -178,7 +178,7 @@ func TestBestEffortLeavesConnectionsForOthers(t *testing.T) {
 	}
 	require.Equal(
 		t,
-		[]int{6, 3, 20, 0},
+		[]int{6, 3, 15, 0},
 		[]int{countAccepted(false), countAccepted(false), countAccepted(true), countAccepted(false)},
 	)
 	for _, c := range charges {
