@@ -18,8 +18,9 @@ func isTenantRangeFinal(t *testing.T, directory string, latest catalog.Restore, 
 	segments, err := audit.Directories{directory}.ListSegments(t.Context(), protocol.ShardID(0).Group())
 	require.NoError(t, err)
 	selected := audit.NewTenantRange(1, query)
-	usage, err := audit.SumShardUsage(t.Context(), 0, segments, selected)
+	usages, err := audit.SumShardUsage(t.Context(), 0, segments, selected)
 	require.NoError(t, err)
+	usage := usages[1]
 	audit.NewTimelineCache(directory).AddRestores(t.Context(), latest, selected, &usage)
 	require.False(t, selected.IsFinal(usage, getTime(5000), latest.Epoch+1), "a replica that lacks a restore")
 	return selected.IsFinal(usage, getTime(5000), latest.Epoch)

@@ -241,9 +241,14 @@ func TestShardsSumToATenantsBill(t *testing.T) {
 			for shard := range protocol.ShardID(2) {
 				segments, err := audit.Directories{directory}.ListSegments(t.Context(), shard.Group())
 				require.NoError(t, err)
-				usage, err := audit.SumShardUsage(t.Context(), shard, segments,
-					audit.NewTenantRange(protocol.TenantID(index+1), query))
+				id := protocol.TenantID(index + 1)
+				usages, err := audit.SumShardUsage(t.Context(), shard, segments, audit.NewTenantRange(id, query))
 				require.NoError(t, err)
+				usage := usages[id]
+				usages, err = audit.SumShardUsage(t.Context(), shard, segments, audit.NewTenantRange(0, query))
+				require.NoError(t, err)
+				require.ElementsMatch(t, usage.Rows, usages[id].Rows)
+				require.Equal(t, usage.OpenTickets, usages[id].OpenTickets)
 				for _, row := range usage.Rows {
 					sum.Merge(row.Usage)
 				}

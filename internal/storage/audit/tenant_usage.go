@@ -82,12 +82,13 @@ func (c *TimelineCache) AddRestores(
 }
 
 // SumShardUsage is ComputeUsage for the segments of one shard, without the control log, and on about one core.
+// A selected.Tenant of 0 selects all tenants. The result omits one without a ticket or a credit.
 func SumShardUsage(
 	ctx context.Context,
 	shard protocol.ShardID,
 	segments []Segment,
 	selected TenantRange,
-) (usage ShardUsage, err error) {
+) (map[protocol.TenantID]ShardUsage, error) {
 	log := &Log{shards: make([][]Segment, shard+1), usesRollups: true}
 	log.shards[shard] = segments
 	s := &scan{
@@ -98,16 +99,32 @@ func SumShardUsage(
 	if segments[0].FirstIndex > 1 {
 		first, err := readStartTime(ctx, segments)
 		if err != nil {
-			return usage, err
+			return nil, err
 		} else if first >= s.start && !s.selectPrunedRollup(ctx, shard) {
-			return usage, fmt.Errorf("%w of %s", ErrPruned, protocol.GetGroupName(shard.Group()))
+			return nil, fmt.Errorf("%w of %s", ErrPruned, protocol.GetGroupName(shard.Group()))
 		}
 	}
-	sums, openCount, err := s.sumRollups(ctx, false)
+	total, err := s.sumShard(ctx, shard)
+	if err != nil {
+		return nil, err
+	}
+	usages, sums := map[protocol.TenantID]ShardUsage{}, bills{}
+	for key, row := range total.rows {
+		sums.getOrCreate(billKey{tenant: key.tenant, model: key.model, class: key.class}).Merge(row.usage)
+		usage := usages[key.tenant]
+		usage.lastOutcomeTime = max(usage.lastOutcomeTime, row.lastOutcomeTime)
+		usages[key.tenant] = usage
+	}
 	for key, sum := range sums {
+		usage := usages[key.tenant]
 		usage.Rows = append(usage.Rows,
 			protocol.UsageRow{Model: protocol.ModelID(key.model), Class: protocol.Class(key.class), Usage: *sum})
+		usages[key.tenant] = usage
 	}
-	usage.OpenTickets, usage.lastOutcomeTime = openCount, s.lastOutcomeTime
-	return usage, err
+	for _, ticket := range total.open {
+		usage := usages[ticket.tenant]
+		usage.OpenTickets++
+		usages[ticket.tenant] = usage
+	}
+	return usages, nil
 }

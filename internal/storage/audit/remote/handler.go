@@ -69,7 +69,8 @@ type indexRange struct {
 
 type handler struct {
 	HandlerConfig
-	reads, usageQueries *semaphore.Weighted
+	reads        *semaphore.Weighted
+	usageBatches usageBatches
 	// tenantQueries has a *semaphore.Weighted for each protocol.TenantID that has asked for its usage.
 	tenantQueries sync.Map
 
@@ -83,7 +84,7 @@ func NewHandler(config HandlerConfig) http.Handler {
 	h := &handler{
 		HandlerConfig: config,
 		reads:         semaphore.NewWeighted(maxConcurrentReads),
-		usageQueries:  semaphore.NewWeighted(1),
+		usageBatches:  usageBatches{turn: semaphore.NewWeighted(1), waiting: map[usageBatchKey]*usageBatch{}},
 		listings:      map[uint32][]audit.Segment{},
 	}
 	h.expiry = time.AfterFunc(listingLifetime, func() {
@@ -168,25 +169,29 @@ func reachesIndex(segments []audit.Segment, index uint64) bool {
 
 // getListing returns the cached listing of the group if it reaches index through, and otherwise a new one.
 func (h *handler) getListing(ctx context.Context, group uint32, through uint64) ([]audit.Segment, error) {
-	h.mutex.Lock()
-	segments := h.listings[group]
-	h.expiry.Reset(listingLifetime)
-	h.mutex.Unlock()
-	if reachesIndex(segments, through) {
+	if segments := h.getCachedListing(group); reachesIndex(segments, through) {
 		return segments, nil
 	}
 	return h.refreshListing(ctx, group, through)
 }
 
+func (h *handler) getCachedListing(group uint32) []audit.Segment {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.expiry.Reset(listingLifetime)
+	return h.listings[group]
+}
+
 // refreshListing lists the group's segments, once they reach index through.
 func (h *handler) refreshListing(ctx context.Context, group uint32, through uint64) ([]audit.Segment, error) {
-	replica := h.GetReplica(group)
-	if replica == nil {
-		return nil, fmt.Errorf("this guard does not host %s", protocol.GetGroupName(group))
-	}
-	if err := waitUntilReadable(ctx, replica, through); err != nil {
+	if err := h.waitUntilReadable(ctx, group, through); err != nil {
 		return nil, err
 	}
+	return h.readListing(ctx, group, through)
+}
+
+// readListing follows waitUntilReadable.
+func (h *handler) readListing(ctx context.Context, group uint32, through uint64) ([]audit.Segment, error) {
 	if err := h.reads.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
@@ -205,7 +210,11 @@ func (h *handler) refreshListing(ctx context.Context, group uint32, through uint
 	return segments, nil
 }
 
-func waitUntilReadable(ctx context.Context, replica Replica, index uint64) error {
+func (h *handler) waitUntilReadable(ctx context.Context, group uint32, index uint64) error {
+	replica := h.GetReplica(group)
+	if replica == nil {
+		return fmt.Errorf("this guard does not host %s", protocol.GetGroupName(group))
+	}
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
 	for status := replica.GetStatus(); status.Applied < index || status.Recovering; status = replica.GetStatus() {

@@ -8,16 +8,12 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/audit"
 )
-
-// usageIdleRatio limits the tenants' queries to a quarter of the time of one reader.
-const usageIdleRatio = 3
 
 // GatewayPatterns are the routes that SumTenantUsage needs.
 var GatewayPatterns = []string{"GET " + pathPrefix + "{group}/read-index", "GET " + pathPrefix + "{group}/usage"}
@@ -31,7 +27,7 @@ func parseTenantRange(request *http.Request) (audit.TenantRange, error) {
 		errors.Join(tenantError, fromError, toError)
 }
 
-// serveUsage runs one query at a time. Each tenant has at most one in the queue, so that a flood delays no other's.
+// serveUsage lets each tenant have at most one query in the queue, so that a flood delays no other's.
 func (h *handler) serveUsage(request *http.Request, group uint32) ([]byte, error) {
 	through, indexError := parseIndex(request, "through")
 	selected, err := parseTenantRange(request)
@@ -48,16 +44,11 @@ func (h *handler) serveUsage(request *http.Request, group uint32) ([]byte, error
 		return nil, err
 	}
 	defer tenantQueries.Release(1)
-	if err := h.usageQueries.Acquire(ctx, 1); err != nil {
+	// A replica that lags, or whose disk has stalled, must fail without taking the others' turns.
+	if err := h.waitUntilReadable(ctx, group, through); err != nil {
 		return nil, err
 	}
-	start := time.Now()
-	defer func() { time.AfterFunc(usageIdleRatio*time.Since(start), func() { h.usageQueries.Release(1) }) }()
-	segments, err := h.getListing(ctx, group, through)
-	if err != nil {
-		return nil, err
-	}
-	usage, err := audit.SumShardUsage(ctx, protocol.ShardID(group-1), segments, selected)
+	usage, err := h.sumUsage(ctx, group, through, selected)
 	if err != nil {
 		return nil, err
 	}
