@@ -56,6 +56,8 @@ type nodeEnvironment struct {
 	EnableFaultInjection bool
 	// RestartCause is the error of the role's previous call in this process, or nil.
 	RestartCause error
+
+	logQueue *logQueue
 }
 
 // addNodeFlags adds the shared flags to command and lists it among the node commands.
@@ -94,6 +96,7 @@ func (f *nodeFlags) wrapRun(
 		if err != nil {
 			return err
 		}
+		defer node.logQueue.flush()
 		if f.pidFile != "" {
 			lock, err := pidfile.Acquire(f.pidFile, pidFileTimeout)
 			if err != nil {
@@ -111,6 +114,7 @@ func (f *nodeFlags) wrapRun(
 		for errors.Is(err, transport.ErrNewEpoch) && (ctx.Err() == nil || isRestartRequired(err)) {
 			node.Logger.Warn("node restarting", "reason", err)
 			if f.role != pki.RoleWorker {
+				node.logQueue.flush()
 				return restartProcess(err)
 			}
 			// An exec would lose the results in memory, and a signal during it would be dropped or end the process.
@@ -153,7 +157,7 @@ func (f *nodeFlags) runRole(
 }
 
 func (f *nodeFlags) buildEnvironment(logOutput io.Writer) (*nodeEnvironment, error) {
-	logger, err := newLogger(logOutput, f.logLevel, f.logFormat)
+	logger, queue, err := newLogger(logOutput, f.logLevel, f.logFormat)
 	if err != nil {
 		return nil, err
 	}
@@ -187,6 +191,7 @@ func (f *nodeFlags) buildEnvironment(logOutput io.Writer) (*nodeEnvironment, err
 		Credentials:          credentials,
 		Ops:                  f.newOpsServer(credentials),
 		EnableFaultInjection: f.enableFaultInjection,
+		logQueue:             queue,
 	}, nil
 }
 
@@ -207,18 +212,21 @@ func (f *nodeFlags) newOpsServer(credentials *pki.Credentials) *ops.Server {
 	return server
 }
 
-func newLogger(output io.Writer, levelName, format string) (*slog.Logger, error) {
+func newLogger(output io.Writer, levelName, format string) (logger *slog.Logger, _ *logQueue, _ error) {
 	var level slog.Level
 	if err := level.UnmarshalText([]byte(levelName)); err != nil {
-		return nil, fmt.Errorf("invalid --log-level %q: expected debug, info, warn or error", levelName)
+		return nil, nil, fmt.Errorf("invalid --log-level %q: expected debug, info, warn or error", levelName)
 	}
+	queue := &logQueue{output: output, reportDropped: func(lineCount int) {
+		logger.Error("log lines were dropped while standard error was blocked", "line_count", lineCount)
+	}}
 	options := &slog.HandlerOptions{Level: level}
 	switch format {
 	case "json":
-		return slog.New(slog.NewJSONHandler(output, options)), nil
+		return slog.New(slog.NewJSONHandler(queue, options)), queue, nil
 	case "text":
-		return slog.New(slog.NewTextHandler(output, options)), nil
+		return slog.New(slog.NewTextHandler(queue, options)), queue, nil
 	default:
-		return nil, fmt.Errorf("invalid --log-format %q: expected json or text", format)
+		return nil, nil, fmt.Errorf("invalid --log-format %q: expected json or text", format)
 	}
 }
