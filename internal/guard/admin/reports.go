@@ -11,6 +11,7 @@ import (
 	"github.com/floorguard/floorguard/internal/guard/control"
 	"github.com/floorguard/floorguard/internal/guard/dispatch"
 	learnerclient "github.com/floorguard/floorguard/internal/learner/client"
+	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/replication"
@@ -39,6 +40,7 @@ type replicaReport struct {
 	WorkerProblems map[protocol.WorkerID]control.WorkerProblems
 
 	// The remaining fields describe a shard. Only its leader sets those from Learners on.
+	ClusterVersion          codec.ClusterVersion
 	OpenTickets             int
 	Learner                 LearnerStatus
 	Learners                []learnerclient.LinkState
@@ -138,6 +140,7 @@ func (s *server) addShardCounts(
 		return
 	}
 	report.OpenTickets, report.Learner = counts.OpenTickets, LearnerStatus{Mode: LearnerActive}
+	report.ClusterVersion = counts.ClusterVersion
 	if counts.LearnerFallback {
 		report.Learner = LearnerStatus{Mode: LearnerFallback, Reason: s.node.GetFallbackReason(shard)}
 	}

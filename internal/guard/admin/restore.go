@@ -95,7 +95,7 @@ func (s *server) acknowledgeRestore(ctx context.Context, r *request) (any, error
 	if err := r.decodeBody(&body); err != nil {
 		return nil, err
 	}
-	_, _, err := s.executeCommand(ctx, r, func(current *catalog.Catalog, change *catalog.Change) error {
+	_, after, err := s.executeCommand(ctx, r, func(current *catalog.Catalog, change *catalog.Change) error {
 		if body.Force || !control.MayHaveLostMoves(current) {
 			return control.AcknowledgeRestore(current, change)
 		}
@@ -106,7 +106,29 @@ func (s *server) acknowledgeRestore(ctx context.Context, r *request) (any, error
 			"period, so a retry could run twice; start its guards (see 'floorguard status'), or use --force, which " +
 			"refuses each Idempotency-Key that it may have")
 	})
-	return nil, err
+	if err != nil {
+		return nil, err
+	}
+	return nil, s.repeatLostFinalization(ctx, r, after)
+}
+
+// repeatLostFinalization raises the cluster version to that of a shard which has outlived the control group's restore.
+// Such a shard never returns to the earlier formats.
+func (s *server) repeatLostFinalization(ctx context.Context, r *request, current *catalog.Catalog) error {
+	version, reports := current.ClusterVersion, s.gatherReports(ctx, current, r.token, true)
+	for _, shard := range current.Shards {
+		if _, report := buildGroupStatus(current, shard.ID.Group(), reports[shard.ID.Group()]); report.Leader != 0 {
+			version = max(version, report.ClusterVersion)
+		}
+	}
+	if version == current.ClusterVersion {
+		return nil
+	}
+	_, _, err := s.executeCommand(ctx, r, func(current *catalog.Catalog, change *catalog.Change) error {
+		change.ClusterVersion = max(current.ClusterVersion, version)
+		return nil
+	})
+	return err
 }
 
 // AcknowledgeRestore ends the suspension of keys and the problem that status reports after a restore.

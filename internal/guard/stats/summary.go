@@ -3,6 +3,7 @@ package stats
 import (
 	"time"
 
+	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/audit/coverage"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
@@ -25,6 +26,8 @@ const (
 // Summary is a copy of one replica's counts at one time.
 type Summary struct {
 	Totals
+	// ClusterVersion is that of the last entry.
+	ClusterVersion codec.ClusterVersion
 	// Models has the counts of each model that had a request.
 	Models map[protocol.ModelID]*RequestCounts
 	// CountedWindow is the last one that all gateways have counted, or that a healthy gateway would have.
@@ -100,6 +103,7 @@ func (c *Counts) addOutcomes(other *Counts) {
 func (c *Collector) Summarize(state *ledger.Ledger, current *catalog.Catalog, now protocol.Window) *Summary {
 	gateways := current.Gateways
 	summary := &Summary{Totals: c.Totals, Models: c.CopyModelCounts(), CountedWindow: now - 1}
+	summary.ClusterVersion = state.ClusterVersion
 	for _, gap := range c.listUncounted(gateways, now-CountingLag+1, now-1) {
 		summary.CountedWindow = min(summary.CountedWindow, gap.First-1)
 	}
