@@ -112,7 +112,8 @@ func (h *controlHistory) addChange(change controlChange) {
 	if h.keepsOnlyTimeline {
 		change.Change = &catalog.Change{Version: change.Version, Time: change.Time, Restore: change.Restore,
 			PlansVersion: change.PlansVersion, Plans: change.Plans, PlanEdits: change.PlanEdits,
-			FutureContracts: change.FutureContracts, ReplacesFutureContracts: change.ReplacesFutureContracts}
+			FutureContracts: change.FutureContracts, FutureEdits: change.FutureEdits,
+			ReplacesFutureContracts: change.ReplacesFutureContracts}
 	}
 	previous := h.catalog
 	if change.isCheckpoint {

@@ -77,14 +77,14 @@ func TestContractCountsBetweenItsOwnTimesThroughAnOutage(t *testing.T) {
 			StartsAt: audittest.Start + protocol.Window(bounds[0]), EndsAt: audittest.Start + protocol.Window(bounds[1])}
 		appendPlan := func(offset int) {
 			change := &catalog.Change{Time: getTime(float64(offset)), PlansVersion: history.Catalog.PlansVersion + 1,
-				Plans:                   catalog.Plans{{From: audittest.Start + protocol.Window(offset)}},
-				ReplacesFutureContracts: true, GatewayRegistryStart: getTime(-1)}
+				Plans:          catalog.Plans{{From: audittest.Start + protocol.Window(offset)}},
+				ClusterVersion: 1, ReplacesFutureContracts: true, GatewayRegistryStart: getTime(-1)}
 			if offset < bounds[0] {
 				change.FutureContracts = []catalog.Contract{contract}
 			} else if offset < bounds[1] {
 				change.Plans[0].Contracts = []catalog.Contract{contract}
 			}
-			history.AppendChange(change)
+			history.AppendEdits(change)
 		}
 		appendPlan(0)
 		appendPlan(40)

@@ -7,8 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/floorguard/floorguard/internal/base/clock"
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 const clocksStart = protocol.Time(1_800_000_000e6)
@@ -22,6 +24,22 @@ func advanceClocks(t *testing.T, current *Catalog, elapsed time.Duration, now, w
 	next, err = new(Catalog).ApplyEncoded(codec.Append(nil, next.Snapshot()))
 	require.NoError(t, err)
 	return next
+}
+
+func TestTicketsDoNotAgeFasterWhileClusterTimeCatchesUp(t *testing.T) {
+	knownbug.ExpectFailure(t, "the age of a ticket", func(t *testing.T) {
+		const interval, duration, wallLead = 40 * time.Millisecond, time.Minute, 20 * time.Minute
+		var leader clock.Clock
+		leader.Steer(0, 0, []protocol.Time{clocksStart}, 0)
+		current := &Catalog{Time: clocksStart, Settings: DefaultSettings, ClusterVersion: codec.NewestClusterVersion}
+		for monotonic := interval; monotonic <= duration; monotonic += interval {
+			wall := clocksStart.Add(monotonic + wallLead)
+			leader.Steer(monotonic, interval, []protocol.Time{wall}, 0)
+			current = advanceClocks(t, current, interval, leader.Now(monotonic), wall)
+		}
+		require.InDelta(t, duration.Seconds(), current.Clocks.GetAge(clocksStart, current.Time).Seconds(), 1,
+			"the age of a ticket")
+	})
 }
 
 func TestClockStepCountsAsNoAgeWhileAWorkerRetainsOlderResults(t *testing.T) {

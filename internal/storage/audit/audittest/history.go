@@ -105,6 +105,12 @@ func (h *History) AppendChange(change *catalog.Change) {
 	h.Catalog, h.control = h.Catalog.Apply(change), append(h.control, codec.Append(nil, change))
 }
 
+// AppendEdits is AppendChange in the control leader's encoding, which has only the edits of the contracts.
+func (h *History) AppendEdits(change *catalog.Change) {
+	change.Version = h.Catalog.Version + 1
+	h.Catalog, h.control = h.Catalog.Apply(change), append(h.control, h.Catalog.EncodeChange(change))
+}
+
 // RenewLeases makes the control log as recent as the shards.
 func (h *History) RenewLeases() {
 	for _, shard := range h.Shards {
