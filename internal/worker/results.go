@@ -32,6 +32,8 @@ const (
 	// blockSyncTime is added for each block of a write to a directory, whose sync shows no progress.
 	blockSyncTime   = time.Second
 	storeRetryDelay = 250 * time.Millisecond
+	// requestedProbeInterval is the least time between two probes of a store that works.
+	requestedProbeInterval = 3 * time.Second
 	// errorLogInterval is the least time between two log lines about the store.
 	errorLogInterval = 10 * time.Second
 
@@ -63,6 +65,9 @@ type resultStores struct {
 	// writeProblem is the error of the latest write, until one succeeds or the store changes.
 	writeProblem string
 	pending      pendingStore
+	// requestsProbe is protocol.Leases.RequestsStoreProbe, and probedAt the time of the last probe for it.
+	requestsProbe bool
+	probedAt      time.Time
 }
 
 // getOwnerHash identifies the results of this cluster and name in a data directory, which workers can share.
@@ -133,6 +138,7 @@ func (a *agent) applyStoreSettingsLocked(now protocol.Time, leases *protocol.Lea
 		stores.writeProblem = ""
 		a.host.SetResultStore(now, location)
 	}
+	a.stores.requestsProbe = leases.RequestsStoreProbe
 	a.setPendingStoreLocked(leases.PendingResultStore)
 	a.host.OldestResultWindow = leases.OldestResultWindow
 }
@@ -370,11 +376,11 @@ func (a *agent) prepareStore() {
 		return
 	}
 	store, hasProblem := a.getStoreLocked(location), stores.writeProblem != ""
-	a.mutex.Unlock()
 	prepare := store.Prepare
-	if hasProblem {
-		prepare = store.Probe
+	if hasProblem || stores.requestsProbe && time.Since(stores.probedAt) > requestedProbeInterval {
+		prepare, stores.probedAt = store.Probe, time.Now()
 	}
+	a.mutex.Unlock()
 	attempt, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	if err := prepare(attempt); err != nil {

@@ -5,4 +5,4 @@
 - **Cause:** A Read of a missing result waited for its load without a limit, and a gateway has as few as two unanswered Reads on a link. The exit waited for the same system calls.
 - **Fix:** After 100 ms such a Read is told to ask again, and while any load is that late, no Read waits. A late miss is remembered for 2 s, so that a slow disk still gives a final answer. The exit waits 10 s for the store's operations, and 30 s for the cache's save.
 - **Cost:** a lookup whose load takes over 100 ms needs a second Read, 400 ms later.
-- **Test:** `TestSlowLoadHoldsNoReadAndStillGivesItsAnswer`, `TestExitDoesNotWaitForAHungDataDirectory`.
+- **Test:** `TestSlowLoadHoldsNoReadAndStillGivesItsAnswer`, `TestExitDoesNotWaitForAHungDataDirectory`, `TestFetchFromAWorkerWhoseLoadHangsReachesItsTimeout`.

@@ -70,3 +70,20 @@ func TestFetchThatHasWaitedForALiveWorkerResumesAtTheStore(t *testing.T) {
 	h.update(handle, unsettledOnWorker1)
 	require.Len(t, h.storeReads, 1)
 }
+
+func TestFetchFromAWorkerWhoseLoadHangsReachesItsTimeout(t *testing.T) {
+	h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
+	request.Attempt.GeneratedID = true
+	h.update(h.submit(request), unsettledOnWorker1)
+	link := h.connectWorker()
+	for request.phase == phaseFetching {
+		for _, read := range h.reads {
+			h.Workers.HandleChunk(h.time, link, &protocol.Chunk{Handle: read.Handle, Kind: protocol.ChunkWrongWorker})
+		}
+		h.reads = nil
+		if request.phase == phaseFetching {
+			h.runFor(100 * time.Millisecond)
+		}
+	}
+	require.Equal(t, protocol.ReadUnavailable, request.settlement.readFailure, "the fetch would start again")
+}

@@ -161,7 +161,7 @@ func (w *WorkerClient) HandleChunk(now time.Duration, link *Link, chunk *protoco
 	w.reader.recordAnswer(link)
 	switch {
 	case request == nil:
-	case request.mayBeCredited(now):
+	case chunk.Kind != protocol.ChunkWrongWorker && request.mayBeCredited(now):
 		w.tickets.verifyStatus(request, protocol.ReadFailureNone)
 	case request.phase == phaseFetching:
 		w.fetcher.handleReadAnswer(request, chunk)

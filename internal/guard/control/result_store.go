@@ -7,14 +7,20 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
-// storeReviewInterval is the time between two calls of reviewStoreProblems that have an effect.
-const storeReviewInterval = 500 * time.Millisecond
+const (
+	// storeReviewInterval is the time between two calls of reviewStoreProblems that have an effect.
+	storeReviewInterval = 500 * time.Millisecond
+	// storeProbeTime lets idle workers probe a shared store on which one has failed, and report their timeouts.
+	storeProbeTime = 15 * time.Second
+)
 
 // storeReview is the leader's state about the result store.
 type storeReview struct {
 	// preparedURL is the latest protocol.Heartbeats.PreparedStore, until the next step.
 	preparedURL string
 	startsAt    time.Duration // in Elapsed
+	// requestsProbe is protocol.Leases.RequestsStoreProbe.
+	requestsProbe bool
 }
 
 func (l *Leader) recordPreparedStore(url string) {
@@ -42,6 +48,8 @@ func (l *Leader) reviewStoreProblems(change *catalog.Change) {
 	failing, writerCounts := map[protocol.ModelID][]catalog.Worker{}, map[protocol.ModelID]int{}
 	// The problem with a pending store is none with the active one.
 	hasPendingStore := l.catalog.GetPendingResultStore() != ""
+	isShared := l.catalog.GetActiveResultStore() != catalog.LocalResultStore
+	l.store.requestsProbe = false
 	for worker := range l.catalog.Workers.All() {
 		latest := l.workers.renewals[worker.ID]
 		if latest.isWithdrawn {
@@ -53,6 +61,8 @@ func (l *Leader) reviewStoreProblems(change *catalog.Change) {
 		case !reported.CountsAsCapacity():
 		case latest.problems.Store == "" || hasPendingStore:
 			writerCounts[worker.ModelID]++
+		case isShared && (l.catalog.ClusterVersion == 0 || change.Elapsed-latest.storeFailsSince < storeProbeTime):
+			l.store.requestsProbe = true
 		default:
 			failing[worker.ModelID] = append(failing[worker.ModelID], reported)
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 // runWithStoreProblems runs for 2 s, in which the first failingCount workers report a problem, and returns the count
@@ -44,4 +45,20 @@ func TestWorkerThatCannotStoreIsWithdrawnWhileOthersCanReplaceIt(t *testing.T) {
 	require.Equal(t, 4, c.runWithStoreProblems(3), "a shared store fails for most workers")
 	require.Equal(t, 3, c.runWithStoreProblems(1))
 	require.Equal(t, 4, c.runWithStoreProblems(0))
+}
+
+func TestWorkerOnASharedStoreIsWithdrawnOnlyAfterTheOthersHaveProbedIt(t *testing.T) {
+	c := newCluster(t, 1, 2)
+	require.NoError(t, c.step(func(_ *catalog.Catalog, change *catalog.Change) error {
+		change.ClusterVersion, change.ResultStores = 1, []catalog.ResultStore{{URL: "s3://results"}}
+		return nil
+	}))
+	requestsProbe := func() bool { return c.leader.HandleSummary(&protocol.HeartbeatSummary{}).Common.RequestsStoreProbe }
+	for range 7 {
+		require.Equal(t, 2, c.runWithStoreProblems(1))
+		require.True(t, requestsProbe())
+	}
+	require.Equal(t, 1, c.runWithStoreProblems(1))
+	require.False(t, requestsProbe())
+	require.Equal(t, 2, c.runWithStoreProblems(2))
 }

@@ -60,6 +60,8 @@ type renewal struct {
 	updatesCancelDelay                            bool
 	// isWithdrawn is the decision of reviewStoreProblems.
 	isWithdrawn bool
+	// storeFailsSince is the time of the first heartbeat of the series with a problems.Store.
+	storeFailsSince time.Duration
 }
 
 // getHealth returns the health to commit for worker. A granted stop outlasts the heartbeats that still request it.
@@ -124,6 +126,7 @@ func (l *Leader) HandleSummary(summary *protocol.HeartbeatSummary) *protocol.Sum
 		AreKeysSuspended:   l.catalog.Restore.Suspension.CoversAPIKeys(),
 		OldestResultWindow: l.catalog.GetOldestResultWindow(),
 		PendingResultStore: l.catalog.GetPendingResultStore(),
+		RequestsStoreProbe: l.store.requestsProbe,
 	}}
 	if store := l.catalog.GetActiveResultStore(); store != catalog.LocalResultStore {
 		answer.Common.ResultStore = store
@@ -172,6 +175,9 @@ func (l *Leader) handleHeartbeat(heartbeat *protocol.Heartbeat, process *protoco
 		latest.isAdvanced = latest.isAdvanced || isTimely && sentAt > latest.sentAt
 		latest.health, latest.problems.AwaitsStop = heartbeat.Health, process.RequestsStop
 		latest.problems.Backend = heartbeat.Problem[:min(len(heartbeat.Problem), protocol.MaxProblemBytes)]
+		if latest.problems.Store == "" {
+			latest.storeFailsSince = l.catalog.Elapsed
+		}
 		latest.problems.Store = process.StoreProblem[:min(len(process.StoreProblem), protocol.MaxProblemBytes)]
 		latest.cancelDelay, latest.updatesCancelDelay = heartbeat.Registration.CancelDelay, heartbeat.UpdatesCancelDelay
 		latest.prefillTokenTime = heartbeat.Registration.PrefillTokenTime

@@ -338,6 +338,9 @@ type Leases struct {
 	ResultStore string
 	// PendingResultStore, unless "", replaces it once a worker has written a marker there. It needs cluster version 1.
 	PendingResultStore string
+	// RequestsStoreProbe says that a worker has begun to fail on ResultStore, so the others must find out whether they
+	// do. It needs cluster version 1.
+	RequestsStoreProbe bool
 	// OldestResultWindow is the window before which no client can ask for a result.
 	OldestResultWindow Window
 }
@@ -351,6 +354,11 @@ func (l *Leases) Code(c *codec.Coder) {
 	codec.Flags(c, &l.HasGateway, &l.AreKeysSuspended)
 	codec.String(c, &l.ResultStore)
 	codeStoreURL(c, &l.PendingResultStore)
+	if c.GetClusterVersion() >= 1 {
+		codec.Flags(c, &l.RequestsStoreProbe)
+	} else if c.IsDecoding() {
+		l.RequestsStoreProbe = false
+	}
 	codec.Int(c, &l.OldestResultWindow)
 	codec.SliceFunc(c, &l.SilentShards, codec.Uint[ShardID])
 	l.CacheSecret.Code(c)
