@@ -29,6 +29,7 @@ func TestInvalidKeyHashesAreRefusedWithoutQuotingThem(t *testing.T) {
 		"":                                       "line 1: expected the columns",
 		"acme,sk-secret\n":                       "line 1: expected the columns",
 		"tenant,sha256,tenant\n":                 "line 1: expected the columns",
+		"tenant,sha256\racme,sk-secret\r":        "carriage return alone",
 		"tenant,sha256,sk-secret\n":              "column 3 is none of them",
 		"tenant,sha256,\n" + row + "sk-secret":   "line 2: column 3 has a value, but no name",
 		header + row + "01/02/2099":              "line 2: expires must be",

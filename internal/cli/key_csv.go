@@ -68,6 +68,8 @@ func readKeyHeader(reader *csv.Reader) ([]string, error) {
 	for index := range header {
 		switch header[index] = strings.ToLower(header[index]); {
 		case header[index] == "":
+		case strings.Contains(header[index], "\r"):
+			return nil, refuse("the lines end with a carriage return alone; save the file as CSV UTF-8")
 		case !slices.Contains(keyColumns, header[index]):
 			return nil, refuse("column %d is none of them; the file must start with that header row", index+1)
 		case slices.Contains(header[:index], header[index]):

@@ -22,15 +22,15 @@ func (l burstLoad) getExcess() int64 { return l.dueCount - l.startCount }
 // zero value if none has one. Declared capacity is a lower bound on the workers' rate, so it allows
 // control.DeadlineHeadroom.
 func findWorstBurstLoad(model catalog.Model, plan *catalog.Plan) (worst burstLoad) {
-	var contracts []catalog.Contract
+	contracts := make([]*catalog.Contract, 0, len(plan.Contracts))
 	var floorSum float64
-	for _, contract := range plan.Contracts {
-		if contract.Model == model.ID {
+	for index := range plan.Contracts {
+		if contract := &plan.Contracts[index]; contract.Model == model.ID {
 			contracts = append(contracts, contract)
 			floorSum += float64(model.EstimateRPS(contract.GetFloor()))
 		}
 	}
-	slices.SortFunc(contracts, func(a, b catalog.Contract) int { return cmp.Compare(a.Deadline, b.Deadline) })
+	slices.SortFunc(contracts, func(a, b *catalog.Contract) int { return cmp.Compare(a.Deadline, b.Deadline) })
 	capacityRPS := control.DeadlineHeadroom * max(float64(model.LiveCapacityRPS), floorSum)
 	var dueCount, dueRPS float64
 	var interval time.Duration

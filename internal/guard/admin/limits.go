@@ -2,7 +2,6 @@ package admin
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/floorguard/floorguard/internal/guard/control"
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -12,8 +11,12 @@ import (
 // checkTenantLimits refuses limits below their tenant's floors, which the tenant's in-floor requests would exceed.
 func checkTenantLimits(after *catalog.Catalog) error {
 	const secondsPerMinute = 60
-	contracts := slices.DeleteFunc(slices.Clone(after.ListContracts()),
-		func(contract catalog.Contract) bool { return after.GetTenant(contract.Tenant).Limits.IsZero() })
+	var contracts []catalog.Contract
+	for _, contract := range after.ListContracts() {
+		if !after.GetTenant(contract.Tenant).Limits.IsZero() {
+			contracts = append(contracts, contract)
+		}
+	}
 	for _, kind := range []protocol.LimitKind{protocol.LimitRequests, protocol.LimitTokens, protocol.LimitConcurrency} {
 		selectValue := func(requests uint32, tokens uint64, concurrency uint32) uint64 {
 			switch kind {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -129,4 +130,59 @@ func TestScheduleIsAcceptedExactlyIfEachPeriodIs(t *testing.T) {
 		counts[expected]++
 	}
 	require.Greater(t, min(counts[true], counts[false]), 100)
+}
+
+func TestStatusNamesStoredContractsThatApplyWouldRefuse(t *testing.T) {
+	current := mustApplyFile(t, newCatalogWithZones(), formatContracts(
+		"floor_rps: 10, deadline_ms: 500, max_concurrency: 4"+fromHandover), false)
+	require.Empty(t, listRefusableContracts(current))
+	current.FutureContracts[0].MaxConcurrency = 64
+	warnings := listRefusableContracts(current)
+	require.Len(t, warnings, 1)
+	require.Contains(t, warnings[0], `from 2030-01-01T00:00:00Z, tenant "t0", model "sim": max_concurrency is 64`)
+}
+
+// newCatalogAtTheContractLimit has contracts whose starts and ends all differ if isStaggered is set.
+func newCatalogAtTheContractLimit(isStaggered bool) *catalog.Catalog {
+	change := &catalog.Change{
+		Version: 1, Shards: []catalog.Shard{{}}, Settings: []catalog.Settings{catalog.DefaultSettings},
+		Models:       []catalog.Model{{ID: 1, Name: "sim", LiveWorkers: 1, LiveSlots: 100_000, LiveCapacityRPS: 100_000}},
+		PlansVersion: 1, Plans: catalog.Plans{{From: 1}}, ReplacesFutureContracts: true, ClusterVersion: 1,
+	}
+	for id := protocol.TenantID(1); id < control.MaxContracts; id++ {
+		change.Tenants = append(change.Tenants, catalog.Tenant{ID: id, Name: fmt.Sprint("stored", id)})
+		contract := catalog.Contract{Tenant: id, Model: 1, FloorRPS: 1, Burst: 1, Deadline: time.Second}
+		if !isStaggered {
+			change.Plans[0].Contracts = append(change.Plans[0].Contracts, contract)
+			continue
+		}
+		contract.StartsAt = 1_900_000_000 + protocol.Window(id)
+		contract.EndsAt = contract.StartsAt + 10_000
+		change.FutureContracts = append(change.FutureContracts, contract)
+	}
+	change.Plans[0].CacheSums()
+	return new(catalog.Catalog).Apply(change)
+}
+
+func BenchmarkChecksAtTheContractLimit(b *testing.B) {
+	file, err := config.DecodeTenants("file", strings.NewReader(formatContracts("floor_rps: 1, deadline_ms: 500")))
+	require.NoError(b, err)
+	command, err := buildApplyCommand(ApplyRequest{TenantsFile: *file}, nil)
+	require.NoError(b, err)
+	command = enforceDecisionCapacity(command, func(*catalog.Shard) uint64 { return 0 })
+	for _, isStaggered := range []bool{false, true} {
+		current := newCatalogAtTheContractLimit(isStaggered)
+		b.Run(fmt.Sprint("apply/staggered=", isStaggered), func(b *testing.B) {
+			for b.Loop() {
+				_, err := control.Preview(current, 1_799_364_000e6, command)
+				require.NoError(b, err)
+			}
+		})
+		b.Run(fmt.Sprint("status/staggered=", isStaggered), func(b *testing.B) {
+			for b.Loop() {
+				require.Empty(b, listRefusableContracts(current))
+				sumShardFloors(current)
+			}
+		})
+	}
 }

@@ -48,7 +48,7 @@ func ApplyModels(specs []ModelSpec, prune bool, applyTenants Command) Command {
 				return err
 			}
 		}
-		return checkContractAccess(current, next)
+		return CheckContractAccess(current, next)
 	}
 }
 
@@ -125,8 +125,8 @@ func checkReferences(current *catalog.Catalog) error {
 	return nil
 }
 
-// NewAccessCheck returns a function that fails for a contract whose tenant may request no model of its pool.
-func NewAccessCheck(current *catalog.Catalog) func(*catalog.Contract) error {
+// newAccessCheck returns a function that fails for a contract whose tenant may request no model of its pool.
+func newAccessCheck(current *catalog.Catalog) func(*catalog.Contract) error {
 	// namesByPool has the adapters and aliases that lead to each pool.
 	namesByPool := map[protocol.ModelID][]*catalog.ListedModel{}
 	for index := range current.ListedModels {
@@ -151,9 +151,9 @@ func NewAccessCheck(current *catalog.Catalog) func(*catalog.Contract) error {
 	}
 }
 
-// checkContractAccess refuses a contract, present or future, that its tenant cannot use, unless that was so before.
-func checkContractAccess(before, after *catalog.Catalog) error {
-	checkBefore, checkAfter := NewAccessCheck(before), NewAccessCheck(after)
+// CheckContractAccess refuses a contract, present or future, that its tenant cannot use, unless that was so before.
+func CheckContractAccess(before, after *catalog.Catalog) error {
+	checkBefore, checkAfter := newAccessCheck(before), newAccessCheck(after)
 	previous, contracts := catalog.Plan{Contracts: before.ListContracts()}, after.ListContracts()
 	for index := range contracts {
 		contract := &contracts[index]

@@ -24,45 +24,61 @@ func CheckFloorSums[K cmp.Ordered](
 	classify func(contract *catalog.Contract, isAfter bool) (K, catalog.Rates),
 	check func(key K, sums FloorSums) error,
 ) error {
-	type position struct {
-		window protocol.Window
-		key    K
+	type step struct {
+		window  protocol.Window
+		key     K
+		isAfter bool
+		change  catalog.Rates
 	}
-	changes := map[position]FloorSums{}
-	addChange := func(at position, isAfter bool, rates catalog.Rates) {
-		if sums := changes[at]; isAfter {
-			changes[at] = FloorSums{sums.Before, sums.After.Add(rates)}
-		} else {
-			changes[at] = FloorSums{sums.Before.Add(rates), sums.After}
-		}
-	}
+	var steps []step
+	sums := map[K]*FloorSums{}
 	for side, contracts := range [][]catalog.Contract{before, after} {
 		for index := range contracts {
 			contract, isAfter := &contracts[index], side == 1
+			if contract.EndsAt != 0 && contract.EndsAt <= from {
+				continue
+			}
 			key, floor := classify(contract, isAfter)
-			addChange(position{max(contract.StartsAt, from), key}, isAfter, floor)
+			keySums := sums[key]
+			if keySums == nil {
+				keySums = new(FloorSums)
+				sums[key], steps = keySums, append(steps, step{window: from, key: key})
+			}
+			if contract.StartsAt <= from {
+				keySums.addRates(isAfter, floor)
+			} else {
+				steps = append(steps, step{contract.StartsAt, key, isAfter, floor})
+			}
 			if contract.EndsAt != 0 { // Negation wraps, and the sum wraps back.
-				addChange(position{max(contract.EndsAt, from), key}, isAfter,
-					catalog.Rates{Requests: -floor.Requests, Tokens: -floor.Tokens})
+				steps = append(steps,
+					step{contract.EndsAt, key, isAfter, catalog.Rates{Requests: -floor.Requests, Tokens: -floor.Tokens}})
 			}
 		}
 	}
-	positions := make([]position, 0, len(changes))
-	for at := range changes {
-		positions = append(positions, at)
-	}
-	slices.SortFunc(positions, func(a, b position) int {
-		return cmp.Or(cmp.Compare(a.window, b.window), cmp.Compare(a.key, b.key))
+	slices.SortFunc(steps, func(a, b step) int {
+		if a.window != b.window {
+			return int(a.window - b.window)
+		}
+		return cmp.Compare(a.key, b.key)
 	})
-	sums := map[K]FloorSums{}
-	for _, at := range positions {
-		previous, change := sums[at.key], changes[at]
-		sums[at.key] = FloorSums{previous.Before.Add(change.Before), previous.After.Add(change.After)}
-		if err := check(at.key, sums[at.key]); err != nil {
-			return addStartTime(err, at.window, from)
+	for index, next := range steps {
+		keySums := sums[next.key]
+		keySums.addRates(next.isAfter, next.change)
+		if index+1 < len(steps) && steps[index+1].window == next.window && steps[index+1].key == next.key {
+			continue
+		} else if err := check(next.key, *keySums); err != nil {
+			return addStartTime(err, next.window, from)
 		}
 	}
 	return nil
+}
+
+func (s *FloorSums) addRates(isAfter bool, rates catalog.Rates) {
+	if isAfter {
+		s.After = s.After.Add(rates)
+	} else {
+		s.Before = s.Before.Add(rates)
+	}
 }
 
 func classifyByModel(contract *catalog.Contract, _ bool) (protocol.ModelID, catalog.Rates) {
@@ -101,7 +117,7 @@ func newPeriodRange(before, after []catalog.Contract, from protocol.Window) peri
 	}
 	for earlier, later := range (&catalog.Plan{Contracts: after}).Changes(&catalog.Plan{Contracts: before}) {
 		for _, contract := range []*catalog.Contract{earlier, later} {
-			if contract != nil {
+			if contract != nil && max(contract.StartsAt, contract.EndsAt) > from {
 				starts = append(starts, max(contract.StartsAt, from), max(contract.EndsAt, from))
 			}
 		}

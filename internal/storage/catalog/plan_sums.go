@@ -99,9 +99,19 @@ func (p *Plan) SelectModels(models map[protocol.ModelID]bool) *Plan {
 	return selected
 }
 
-// GroupByModel returns a copy of the contracts of each model, in their order.
+// GroupByModel returns the contracts of each model, in their order. The result may share their array.
 func GroupByModel(contracts []Contract) map[protocol.ModelID][]Contract {
-	groups := map[protocol.ModelID][]Contract{}
+	counts, groups := map[protocol.ModelID]int{}, map[protocol.ModelID][]Contract{}
+	for index := range contracts {
+		counts[contracts[index].Model]++
+	}
+	for model, count := range counts {
+		if count == len(contracts) {
+			groups[model] = contracts
+			return groups
+		}
+		groups[model] = make([]Contract, 0, count)
+	}
 	for _, contract := range contracts {
 		groups[contract.Model] = append(groups[contract.Model], contract)
 	}
