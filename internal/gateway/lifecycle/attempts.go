@@ -32,7 +32,8 @@ type attemptQueue struct {
 type queueEntry struct {
 	share  *quotaShare // nil unless the request counts in a quota
 	lookup lookupState
-	// isRepeated says that the attempt was sent more than once.
+	// sentTo is the shard that last got the attempt, and isRepeated says that it had got it before.
+	sentTo     *shardState
 	isRepeated bool
 }
 
@@ -176,7 +177,8 @@ func (q *attemptQueue) addListToBatch(batch *protocol.ShardRequest, list *[]*Req
 			batch.Queries = append(batch.Queries, newQuery(request))
 		default:
 			batch.Attempts = append(batch.Attempts, request.Attempt)
-			request.admission.queue.isRepeated, request.Attempt.Resent = request.Attempt.Resent, true
+			entry := &request.admission.queue
+			entry.sentTo, entry.isRepeated, request.Attempt.Resent = q.shard, entry.sentTo == q.shard, true
 			request.Timing.recordAttemptSent(q.now)
 		}
 	}

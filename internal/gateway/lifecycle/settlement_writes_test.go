@@ -141,3 +141,12 @@ func TestOnlyAFirstDecisionOnANewRequestStatesTheRemainingFloor(t *testing.T) {
 	require.Equal(t, []bool{true, false, false},
 		[]bool{first.HasFloorRemaining, conflicting.HasFloorRemaining, resent.HasFloorRemaining})
 }
+
+func TestRedirectedAttemptStatesTheRemainingFloor(t *testing.T) {
+	h := newHarness(t, 2, RouteAuto)
+	request := h.submit(newRequest(assuredTenant))
+	h.update(request, protocol.Update{State: protocol.StateNotFound, IsRedirected: true, NextShard: 1})
+	h.sendReply(1, protocol.Update{Handle: request.Attempt.Handle, State: protocol.StateQueued, Decision: 50})
+	h.runFor(5 * time.Millisecond)
+	require.True(t, request.HasFloorRemaining)
+}

@@ -35,6 +35,7 @@ type volatileState struct {
 
 	// Each component refers only to earlier ones, and none to the Leader.
 	outages    outageTracker
+	outputs    outputEstimator
 	evictor    evictor
 	settler    settler
 	redirector redirector
@@ -59,6 +60,7 @@ func (l *Leader) resetVolatileState() {
 		tickets: ticketTable{ledger: l.ledger},
 	}
 	l.outages = outageTracker{step: &l.step, sessions: &l.sessions}
+	l.outputs = outputEstimator{tickets: &l.tickets}
 	l.evictor = evictor{
 		shard: l.config.Shard, step: &l.step, ledger: l.ledger, admitter: l.admitter, log: &l.log,
 		generationSize: l.config.GenerationSize,
@@ -75,7 +77,7 @@ func (l *Leader) resetVolatileState() {
 	l.notifier = notifier{step: &l.step, sessions: &l.sessions, tickets: &l.tickets, workers: &l.workers}
 	l.assigner = assigner{
 		step: &l.step, ledger: l.ledger, log: &l.log, scheduler: l.scheduler, tickets: &l.tickets, workers: &l.workers,
-		evictor: &l.evictor, notifier: &l.notifier,
+		evictor: &l.evictor, notifier: &l.notifier, outputs: &l.outputs,
 	}
 	l.holders = holderReviewer{step: &l.step, sessions: &l.sessions, tickets: &l.tickets}
 	l.reviewer = reviewer{
@@ -97,7 +99,7 @@ func (l *Leader) resetVolatileState() {
 	l.decider = decider{
 		step: &l.step, ledger: l.ledger, admitter: l.admitter, log: &l.log, scheduler: l.scheduler,
 		sessions: &l.sessions, tickets: &l.tickets, notifier: &l.notifier, assigner: &l.assigner, holds: &l.holds,
-		restorer: &l.restorer, redirector: &l.redirector, settler: &l.settler,
+		restorer: &l.restorer, redirector: &l.redirector, settler: &l.settler, outputs: &l.outputs,
 	}
 	l.prefetcher = prefetcher{
 		ledger: l.ledger, scheduler: l.scheduler, sessions: &l.sessions, tickets: &l.tickets, workers: &l.workers,

@@ -112,7 +112,8 @@ func (r *reviewer) enqueueOrDefer(open *ticket) {
 	if index < 0 {
 		open.deferredAt = cmp.Or(open.deferredAt, r.step.elapsed)
 		failures := open.holders[0].session.findFailures(open.model, r.step.elapsed)
-		if r.step.elapsed-open.deferredAt >= maxDeferralTime {
+		if r.step.elapsed-open.deferredAt >= maxDeferralTime ||
+			r.step.elapsed < failures.trialAt && r.isNearMaxConcurrency(open) {
 			r.assigner.failTicket(open, protocol.CodeTimeout)
 			return
 		} else if r.step.elapsed < failures.trialAt {
@@ -125,4 +126,13 @@ func (r *reviewer) enqueueOrDefer(open *ticket) {
 	open.markQueued()
 	open.job.Gateway = open.holders[max(index, 0)].session.reply.Gateway
 	r.scheduler.call(func(scheduler Scheduler, now protocol.Time) { scheduler.Enqueue(now, open.job) })
+}
+
+// isNearMaxConcurrency reports whether the ticket counts toward a max_concurrency of which over half is used.
+// Deferring it could then take the floor from the contract's requests on other gateways.
+func (r *reviewer) isNearMaxConcurrency(open *ticket) bool {
+	state := r.tickets.getState(open)
+	contract := r.ledger.GetContract(state.Account, r.step.now.Window())
+	return state.Class == protocol.Assured && contract != nil && contract.MaxConcurrency != 0 &&
+		2*r.ledger.GetAccounts()[state.Account].OpenAssuredCount > contract.MaxConcurrency
 }

@@ -133,3 +133,15 @@ func TestGatewayIsNotDeferredOnceATrialHasReachedItsWorker(t *testing.T) {
 	r.send(cutOffGateway, protocol.ShardRequest{Reports: r.reports})
 	require.Equal(t, protocol.StateAssigned, r.admit(cutOffGateway, "after the trial").State)
 }
+
+func TestCutOffGatewayDoesNotExhaustMaxConcurrency(t *testing.T) {
+	r := &cutOffRun{fixture: newFixture(t, 1000)}
+	contract := r.catalog.Plans[0].Contracts[0]
+	contract.MaxConcurrency = 4
+	r.changeCatalog(catalog.Change{PlansVersion: 2, Plans: catalog.Plans{{Contracts: []catalog.Contract{contract}}}})
+	r.offerRequests(3)
+	require.LessOrEqual(t, r.committed.GetAccounts()[0].OpenAssuredCount, contract.MaxConcurrency/2)
+	for _, outcome := range r.outcomes {
+		require.True(t, outcome.FreesRequestID())
+	}
+}

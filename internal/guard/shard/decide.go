@@ -33,6 +33,7 @@ type decider struct {
 	restorer   *restorer
 	redirector *redirector
 	settler    *settler
+	outputs    *outputEstimator
 
 	overlap
 }
@@ -180,7 +181,8 @@ func (d *decider) decideNewRequest(request *newRequest) {
 		if request.limit = d.findReachedLimit(attempt); request.limit.Kind != protocol.LimitNone {
 			request.Cause, unscheduled.Override = protocol.CodeRateLimited, protocol.OverrideRateLimit
 		}
-		isScheduled = isScheduled && request.Cause == protocol.CodeNone && d.admitsBestEffort(attempt.Model)
+		isScheduled = isScheduled && request.Cause == protocol.CodeNone && d.admitsBestEffort(attempt.Model) &&
+			d.settler.hasRoom(attempt)
 	}
 	switch {
 	case !isScheduled:
@@ -228,6 +230,8 @@ func (d *decider) logDecision(request *newRequest, scheduling protocol.Override)
 	request.decision = decision
 	if decision.Cause == protocol.CodeNone {
 		request.ticket = d.tickets.reset(index, request.attempt.Model, d.step.elapsed)
+		request.ticket.isEmbedding = request.attempt.MaxInputTokens != 0
+		d.outputs.addTicket(request.ticket)
 	}
 	return true
 }

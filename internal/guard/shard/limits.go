@@ -24,7 +24,8 @@ func (d *decider) findReachedLimit(attempt *protocol.Attempt) (reached protocol.
 	}
 	limits, window := tenant.Limits, attempt.Arrival.Window()
 	if limits.TokensPerMinute != 0 {
-		reached = checkTokenLimit(meter, limits.TokensPerMinute, d.ledger.Time.Window())
+		reached = checkTokenLimit(meter, limits.TokensPerMinute, d.ledger.Time.Window(),
+			d.outputs.sumOpenTokens(attempt.Tenant))
 	}
 	switch {
 	case reached.Until != 0:
@@ -47,7 +48,8 @@ func sumRequestFloors(plans catalog.Plans, attempt *protocol.Attempt) (sum uint6
 }
 
 // checkTokenLimit ignores the new request's size, so that small requests cannot starve a large one.
-func checkTokenLimit(meter *ledgerstate.Meter, limit uint64, now protocol.Window) protocol.ReachedLimit {
+func checkTokenLimit(meter *ledgerstate.Meter, limit uint64, now protocol.Window, estimatedTokens uint64,
+) protocol.ReachedLimit {
 	var billed uint64
 	recent := meter.ListRecentWindows(now)
 	for index := len(recent) - 1; index >= 0; index-- {
@@ -55,7 +57,7 @@ func checkTokenLimit(meter *ledgerstate.Meter, limit uint64, now protocol.Window
 			return protocol.ReachedLimit{Kind: protocol.LimitTokens, Until: recent[index].Window + ledgerstate.MeterWindowCount}
 		}
 	}
-	if billed+meter.OpenTokens >= limit {
+	if billed+meter.OpenTokens+estimatedTokens >= limit {
 		return protocol.ReachedLimit{Kind: protocol.LimitTokens}
 	}
 	return protocol.ReachedLimit{}

@@ -19,6 +19,6 @@ func TestTokenLimitEndsWhenEnoughBillsHaveExpired(t *testing.T) {
 		170: {Kind: protocol.LimitTokens},
 		180: {},
 	} {
-		require.Equal(t, expected, checkTokenLimit(meter, 100, now), now)
+		require.Equal(t, expected, checkTokenLimit(meter, 100, now, 0), now, 0)
 	}
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -57,6 +58,15 @@ type settler struct {
 	// announcedBarrier is sessionTable.barrier at the last wakeGateways.
 	announcedBarrier uint64
 	keyless          keylessChecks
+}
+
+// hasRoom reports whether the account that a best-effort attempt is billed to may have another unsettled ticket.
+func (s *settler) hasRoom(attempt *protocol.Attempt) bool {
+	if s.ledger.HasUnsettledRoomForAll() {
+		return true
+	}
+	account, found := s.ledger.FindAccount(attempt.Tenant, cmp.Or(attempt.Adapter, attempt.Model))
+	return !found || s.ledger.HasUnsettledRoom(account)
 }
 
 // handleSettlements applies a batch's statements about the responses that have ended.

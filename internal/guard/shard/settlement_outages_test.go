@@ -1,6 +1,7 @@
 package shard_test
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -137,4 +138,18 @@ func TestAttemptWithoutAModelOnlyRepeatsATicket(t *testing.T) {
 	require.Equal(t, protocol.StateNotFound, updates[1].State)
 	require.Equal(t, protocol.StateNotFound, updates[2].State)
 	require.Equal(t, ticket.Decision, f.committed.LastDecision)
+}
+
+func TestAccountWithoutRoomForResultsGetsOnlyItsFloor(t *testing.T) {
+	f, _ := newCompletedFixture(t, false)
+	unsettled := *f.committed.GetUnsettled(0)
+	for range 1 << 19 {
+		unsettled.Ticket++
+		f.committed.InsertUnsettled(&unsettled)
+	}
+	f.elect()
+	for index := range floorRPS - 1 {
+		require.Equal(t, protocol.StateAssigned, f.admit(1, strconv.Itoa(index)).State)
+	}
+	require.Equal(t, protocol.CodeOverloaded, f.admit(1, "best-effort").Outcome.Cause)
 }

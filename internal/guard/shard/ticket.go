@@ -17,6 +17,7 @@ type assigner struct {
 	workers   *workerTable
 	evictor   *evictor
 	notifier  *notifier
+	outputs   *outputEstimator
 }
 
 // assignQueuedTickets logs an assignment for each queued ticket that the scheduler can place now.
@@ -85,6 +86,7 @@ func (a *assigner) closeTicket(open *ticket, outcome *protocol.Outcome) {
 	logged := appendZero(&a.log.outcomes)
 	logged.IsKeyless, outcome.IsKeyless = outcome.IsKeyless, false
 	a.notifier.notifyOutcome(open, outcome)
+	a.outputs.removeTicket(open, outcome)
 	logged.Ticket, logged.Outcome = a.tickets.getState(open).ID, *outcome
 	a.log.append(logged)
 	a.scheduler.deferFinish(open.job, outcome)

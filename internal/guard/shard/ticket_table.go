@@ -23,6 +23,8 @@ type ticket struct {
 	// hasDeparture says that a client has left, and hasDeliveredContent that one had received generated content by then.
 	// Both outlast that client's hold.
 	hasDeparture, hasDeliveredContent bool
+	// isEmbedding says that the request generates nothing. The log does not, so it is false after an election.
+	isEmbedding bool
 	supervision
 }
 

@@ -2,9 +2,11 @@ package ledgerstate
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
 // WindowCosts are a floor's amounts in one window. A request costs 1 under a request floor, and its weighted tokens
@@ -13,8 +15,19 @@ type WindowCosts struct {
 	Window protocol.Window
 	// Carry is the balance at the end of the previous window. It is negative for a debt.
 	Carry int64
+	// Unbacked is what a shortfall has withheld from Carry, and the contract still owes. It is 0 in cluster version 0.
+	Unbacked int64
 	// Offered sums the in-floor requests, and Assured the admitted ones among them.
 	Offered, Assured int64
+}
+
+// GetOpeningBalances returns what a token floor owes in the window, and the part that capacity backs.
+func (w *WindowCosts) GetOpeningBalances(contract *catalog.Contract) (owed, backed int64) {
+	floor, reserved, burst := contract.GetCostLimits()
+	if owed = min(w.Carry+w.Unbacked+floor, burst); reserved == floor {
+		return owed, owed
+	}
+	return owed, min(w.Carry+reserved, contract.GetReservedBurst())
 }
 
 // Balance is the state of a token floor.
@@ -22,6 +35,8 @@ type Balance struct {
 	windows [WindowCount]WindowCosts
 	// LastWindow is the last one whose Carry is computed.
 	LastWindow protocol.Window
+	// LastFullWindow is the last one whose gain exceeded the burst. It is 0 in cluster version 0.
+	LastFullWindow protocol.Window
 	// Version rises with each decision, to at least its time.
 	Version protocol.Time
 	// Settled is of the outcomes on the shard that has the Balance.
@@ -96,6 +111,12 @@ func (b *Balance) Code(c *codec.Coder) {
 	codec.Int(c, &b.Version)
 	b.Settled.Code(c)
 	codec.Slice(c, &b.inherited)
+	if c.GetClusterVersion() >= 1 {
+		codec.Int(c, &b.LastFullWindow)
+		for index := range b.windows {
+			codec.Int(c, &b.windows[index].Unbacked)
+		}
+	}
 }
 
 // Handover is what a tenant's former owners know of one contract, beyond the counts in a protocol.Redirect.
@@ -135,15 +156,27 @@ func (h *Handover) Code(c *codec.Coder) {
 	})
 }
 
+// versionPrefix precedes a Handover that names its cluster version. In version 0 it would be a negative LastWindow.
+const versionPrefix = "\x01"
+
 // Encode returns the value of protocol.Redirect.Handover.
-func (h *Handover) Encode() string { return string(codec.Append(nil, h)) }
+func (h *Handover) Encode(version codec.ClusterVersion) string {
+	if version == 0 {
+		return string(codec.Append(nil, h))
+	}
+	return string(codec.AppendVersion([]byte(versionPrefix), version, codec.Message{Value: h}))
+}
 
 // DecodeHandover returns the Handover of redirect. It is zero if redirect has none, or a malformed one.
 func DecodeHandover(redirect *protocol.Redirect) (handover Handover) {
 	if redirect.Handover == "" {
 		return handover
 	}
-	decoder := codec.NewDecoder([]byte(redirect.Handover))
+	data, hasVersion := strings.CutPrefix(redirect.Handover, versionPrefix)
+	decoder := codec.NewDecoder([]byte(data))
+	if hasVersion {
+		codec.BeginMessage(&decoder)
+	}
 	if handover.Code(&decoder); decoder.Err() != nil {
 		return Handover{}
 	}

@@ -107,6 +107,21 @@ func (l *unsettledList) Code(c *codec.Coder) {
 	})
 }
 
+// An account has room for minUnsettledTickets, and beyond that for no more than remain of maxUnsettledTickets, so it
+// never takes the room of the others. Without room, a leader refuses its best-effort requests.
+const (
+	maxUnsettledTickets = 1 << 20
+	minUnsettledTickets = 1 << 12
+)
+
+// HasUnsettledRoom reports whether an account has fewer unsettled tickets than its share.
+func (s *State) HasUnsettledRoom(account uint32) bool {
+	return s.GetAccountUnsettledCount(account) < max(minUnsettledTickets, maxUnsettledTickets-s.GetUnsettledCount())
+}
+
+// HasUnsettledRoomForAll is true only if HasUnsettledRoom is for every account. It needs no search for one.
+func (s *State) HasUnsettledRoomForAll() bool { return s.GetUnsettledCount() < maxUnsettledTickets/2 }
+
 // GetUnsettledCount returns the count of unsettled tickets.
 func (s *State) GetUnsettledCount() int { return int(s.unsettled.length) }
 

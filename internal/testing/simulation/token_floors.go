@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/floorguard/floorguard/internal/guard/control"
+	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/record"
@@ -42,9 +43,10 @@ func (s *Scenario) convertToTokenFloor(tenantIndex int, spec *control.ContractSp
 // tokenWindow is one window of a token floor, in thousandths of a token.
 type tokenWindow struct {
 	offered, assured int64
-	// gains and bursts have the lowest and the highest value in any plans that a shard had for the window.
-	gains, bursts [2]int64
-	isPlanned     bool
+	// These have the lowest and the highest value in any plans that a shard had for the window.
+	floors, gains, bursts, backedBursts [2]int64
+	isBacked                            [2]bool
+	isPlanned                           bool
 	// mayBeSpent is set once a decision may have found no balance.
 	mayBeSpent bool
 }
@@ -92,39 +94,64 @@ func (a *audit) recordGains(since protocol.Time) {
 			if !contract.IsTokenFloor() || !source.HasOwner(source.GetTenant(contract.Tenant), a.shard, catalog.OwnerSealed) {
 				continue
 			}
-			w := a.getTokenAccount(contract.Tenant).getWindow(window)
-			gain, burst := int64(contract.ReservedTokens)*costScale, int64(contract.BurstTokens)*costScale
-			if !w.isPlanned {
-				w.gains, w.bursts, w.isPlanned = [2]int64{gain, gain}, [2]int64{burst, burst}, true
-			}
-			w.gains = [2]int64{min(w.gains[0], gain), max(w.gains[1], gain)}
-			w.bursts = [2]int64{min(w.bursts[0], burst), max(w.bursts[1], burst)}
+			a.getTokenAccount(contract.Tenant).getWindow(window).addContract(&contract)
 		}
 	}
 }
 
-// computeCarries returns the lowest and the highest balance at the end of the window before window.
-func (t *tokenAccount) computeCarries(window protocol.Window) (carries [2]int64) {
+func (w *tokenWindow) addContract(contract *catalog.Contract) {
+	extend := func(bounds *[2]int64, tokens int64) {
+		if !w.isPlanned {
+			*bounds = [2]int64{math.MaxInt64, 0}
+		}
+		*bounds = [2]int64{min(bounds[0], tokens*costScale), max(bounds[1], tokens*costScale)}
+	}
+	floor, reserved, burst := int64(contract.FloorTokens), int64(contract.ReservedTokens), int64(contract.BurstTokens)
+	extend(&w.floors, floor)
+	extend(&w.gains, reserved)
+	extend(&w.bursts, burst)
+	extend(&w.backedBursts, burst*reserved/floor)
+	w.isBacked = [2]bool{reserved == floor && (w.isBacked[0] || !w.isPlanned), reserved == floor || w.isBacked[1]}
+	w.isPlanned = true
+}
+
+// computeCarries returns the lowest and the highest balance at the end of the window before window: what the floor
+// owes, and the part of that which the reservation backs.
+func (t *tokenAccount) computeCarries(window protocol.Window, version codec.ClusterVersion) (owed, backed [2]int64) {
 	for earlier := t.firstWindow; earlier < window; earlier++ {
-		for bound, w := 0, t.getWindow(earlier); bound < len(carries); bound++ {
-			carries[bound] = min(carries[bound]+w.gains[bound], w.bursts[bound]) - w.assured
+		for bound, w := 0, t.getWindow(earlier); bound < len(owed); bound++ {
+			if version == 0 {
+				backed[bound] = min(backed[bound]+w.gains[bound], w.bursts[bound]) - w.assured
+				owed[bound] = backed[bound]
+				continue
+			}
+			owed[bound] = min(owed[bound]+w.floors[bound], w.bursts[bound])
+			if backed[bound] = min(backed[bound]+w.gains[bound], w.backedBursts[bound]); w.isBacked[bound] {
+				backed[bound] = owed[bound]
+			}
+			backed[bound] -= w.assured
+			owed[bound] = max(owed[bound]-w.offered, backed[bound])
 		}
 	}
-	return carries
+	return owed, backed
 }
 
 // checkTokenDecision checks a decision on a request that a token floor covers, and returns what it has charged.
 func (a *audit) checkTokenDecision(logged *record.Decision, contract *catalog.Contract) (estimate int64) {
 	account, window := a.getTokenAccount(contract.Tenant), logged.Attempt.Arrival.Window()
 	account.lastShard = a.shard
-	w, carries := account.getWindow(window), account.computeCarries(window)
+	w := account.getWindow(window)
+	owedCarries, carries := account.computeCarries(window, a.header.ClusterVersion)
 	floor, reserved := int64(contract.FloorTokens)*costScale, int64(contract.ReservedTokens)*costScale
 	burst := int64(contract.BurstTokens) * costScale
 	backedBurst := int64(contract.BurstTokens) * int64(contract.ReservedTokens) / int64(contract.FloorTokens) * costScale
 	var owed, backed [2]int64
 	for bound, slack := range [2]int64{-account.remoteCost, account.remoteCost} {
-		owed[bound] = min(carries[bound]+floor, burst) - w.offered + slack
+		owed[bound] = min(owedCarries[bound]+floor, burst) - w.offered + slack
 		backed[bound] = min(carries[bound]+reserved, backedBurst) - w.assured + slack
+		if reserved == floor {
+			backed[bound] = owed[bound] + w.offered - w.assured
+		}
 	}
 	openCounts := [2]uint32{account.openCount, account.openCount + account.remoteCount}
 	isInFloor, mayBeInFloor := owed[0] > 0 && openCounts[1] < contract.MaxConcurrency,

@@ -123,6 +123,11 @@ func (b *balanceLimits) getIndex(window int64) int {
 	return int(min(max(window-b.firstWindow, 0), int64(len(b.minGains)-1)))
 }
 
+// getBackedBurst returns the part of the burst that a reservation of gain backs.
+func (b *balanceLimits) getBackedBurst(gain int64) int64 {
+	return b.burst / costScale * (gain / costScale) / (b.floor / costScale) * costScale
+}
+
 func (t *aggregate) computeBalanceLimits(tenant *history.Tenant, samples *tenantAggregate) *balanceLimits {
 	first, last := t.run.Start/history.Second-1, t.run.GetEnd()/history.Second
 	for index := range samples.charges {
@@ -187,18 +192,15 @@ func (t *aggregate) checkDenials(report *Report, tenantIndex int, limits *balanc
 	budgets, earlierCosts := make([]int64, len(closedCosts)), make([]int64, len(closedCosts))
 	for index := 1; index < len(budgets); index++ {
 		earlierCosts[index] = earlierCosts[index-1] + closedCosts[index-1]
-		budgets[index] = min(budgets[index-1]+limits.minGains[index], limits.burst+earlierCosts[index])
+		gain := limits.minGains[index]
+		budgets[index] = min(budgets[index-1]+gain, limits.getBackedBurst(gain)+earlierCosts[index])
 	}
 	missedCounts := make([]int, len(budgets))
 	for _, denial := range samples.denials {
 		index := limits.getIndex(denial.window)
 		sentCount := sort.Search(len(charges), func(index int) bool { return charges[index].sentAt > denial.decidedBy })
 		closedCount, _ := slices.BinarySearch(closeTimes, denial.sentAt)
-		reservedBurst := int64(
-			float64(limits.burst/costScale)*float64(limits.minGains[index])/float64(limits.floor),
-		) * costScale
-		if min(budgets[index], reservedBurst+earlierCosts[index]) > sentCosts[sentCount] &&
-			sentCount-closedCount < tenant.MaxConcurrency {
+		if budgets[index] > sentCosts[sentCount] && sentCount-closedCount < tenant.MaxConcurrency {
 			missedCounts[index]++
 		}
 	}
@@ -226,9 +228,11 @@ func (t *aggregate) checkCharges(tenant *history.Tenant, charges []chargeSample,
 	closed := slices.SortedStableFunc(slices.Values(charges), func(a, b chargeSample) int {
 		return cmp.Compare(a.closedBy, b.closedBy)
 	})
-	// balances[window] is the highest balance after costs[window], for the windows below validCount.
+	// For the windows below validCount, owed[window] is the highest balance after costs[window], and balances[window]
+	// at least the part of it that capacity backs.
 	costs, balances, validCount := make([]int64, len(limits.maxGains)), make([]int64, len(limits.maxGains)), 1
-	balances[0] = limits.burst
+	owed := make([]int64, len(limits.maxGains))
+	owed[0], balances[0] = limits.burst, limits.burst
 	for _, charge := range charges {
 		for ; len(closed) > 0 && closed[0].closedBy+tolerance <= charge.sentAt; closed = closed[1:] {
 			estimate, first := min(closed[0].maxEstimate, closed[0].minCost), limits.getIndex(closed[0].window)
@@ -238,7 +242,11 @@ func (t *aggregate) checkCharges(tenant *history.Tenant, charges []chargeSample,
 		}
 		index := limits.getIndex(charge.window)
 		for ; validCount <= index; validCount++ {
-			balances[validCount] = min(balances[validCount-1]+limits.maxGains[validCount], limits.burst) - costs[validCount]
+			owed[validCount] = min(owed[validCount-1]+limits.floor, limits.burst) - costs[validCount]
+			balances[validCount] = owed[validCount]
+			if gain := limits.maxGains[validCount]; gain < limits.floor {
+				balances[validCount] = min(balances[validCount-1]+gain, limits.burst) - costs[validCount]
+			}
 		}
 		if !charge.isUncertain && (balances[index] <= 0 || limits.maxGains[index] == 0) {
 			t.reportViolation(ruleReservationExceeded, charge.sentAt, 1,

@@ -6,11 +6,11 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/ledgerstate"
 )
 
-// A token floor's balance gains the reservation in each window, up to the burst. A request is charged in the window of
-// its arrival, however late it is decided, and the rest in that of its outcome. A charge lowers every later carry.
+// A token floor's balance gains the floor in each window, up to the burst. A request is charged in the window of its
+// arrival, however late it is decided, and the rest in that of its outcome. A charge lowers every later carry.
+// In a shortfall, the part of the balance that capacity backs gains only the reservation, up to its share of the burst.
 
-// maxGainWindows keeps the gain of an idle period from overflowing. It is half a year.
-const maxGainWindows = 1 << 24
+const maxGainWindows = 1 << 24 // half a year, which keeps the gain of an idle period from overflowing
 
 // getLastWindow returns the last window that accepts an arrival.
 func (l *Ledger) getLastWindow() protocol.Window { return l.Time.Add(protocol.MaxAttemptLead).Window() }
@@ -26,16 +26,32 @@ func (l *Ledger) chargeBalance(account uint32, balance *Balance, window protocol
 			next = min(next, l.Plans[plan].From)
 		}
 		next = max(next, window+1)
-		var carry int64
-		if contract := l.GetContract(account, window); contract != nil && contract.IsTokenFloor() {
-			_, reserved, burst := contract.GetCostLimits()
-			costs := balance.GetWindow(window)
-			carry = min(costs.Carry+reserved, burst) - costs.Assured
-			carry += reserved * min(int64(next-window-1), maxGainWindows)
-		}
-		balance.GetWindow(next).Carry, window = carry, next
+		carry, unbacked := l.getNextCarry(account, balance, window, min(int64(next-window-1), maxGainWindows))
+		costs := balance.GetWindow(next)
+		costs.Carry, costs.Unbacked, window = carry, unbacked, next
 	}
 	balance.LastWindow = last
+}
+
+// getNextCarry returns the Carry and the Unbacked that follow window and idleCount more.
+func (l *Ledger) getNextCarry(account uint32, balance *Balance, window protocol.Window, idleCount int64) (_, _ int64) {
+	contract := l.GetContract(account, window)
+	if contract == nil || !contract.IsTokenFloor() {
+		return 0, 0
+	}
+	costs := balance.GetWindow(window)
+	floor, reserved, burst := contract.GetCostLimits()
+	if l.ClusterVersion == 0 {
+		return min(costs.Carry+reserved, burst) - costs.Assured + reserved*idleCount, 0
+	} else if costs.Carry+reserved > burst {
+		balance.LastFullWindow = max(balance.LastFullWindow, window)
+	}
+	owed, backed := costs.GetOpeningBalances(contract)
+	owed, backed = max(owed-costs.Offered, backed-costs.Assured), backed-costs.Assured
+	if idleCount > 0 {
+		owed, backed = min(owed+floor*idleCount, burst), min(backed+reserved*idleCount, contract.GetReservedBurst())
+	}
+	return backed, owed - backed
 }
 
 // getBalance returns an account's present balance, merged with what a redirect says of the tenant's former owners.
@@ -48,8 +64,11 @@ func (l *Ledger) getBalance(account uint32, contract *catalog.Contract, redirect
 	l.chargeBalance(account, &balance, min(balance.LastWindow, now), 0, 0)
 	_, reserved, burst := contract.GetCostLimits()
 	for _, settled := range missing {
-		idleCount := int64(now - settled.LastWindow - 1)
-		if idleCount > 0 && balance.GetWindow(now).Carry+reserved > burst { // The gains since then have paid for it.
+		fullWindow := balance.LastFullWindow
+		if balance.GetWindow(now).Carry+reserved > burst {
+			fullWindow = now
+		}
+		if idleCount := int64(fullWindow - settled.LastWindow - 1); idleCount > 0 { // Those gains have paid for it.
 			settled.Cost = max(settled.Cost-reserved*min(idleCount, maxGainWindows), 0)
 		}
 		if settled.LastWindow >= l.Time.Add(-catalog.MinHandoverTime).Window() {

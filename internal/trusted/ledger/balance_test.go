@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/record"
@@ -167,6 +168,75 @@ func TestShortfallScalesTheGainAndKeepsTheSavings(t *testing.T) {
 	require.EqualValues(t, 25+2*25+100, s.getRemaining())
 }
 
+func newFinalizedTokenShard(t *testing.T, id protocol.ShardID) *tokenShard {
+	shard := newTokenShard(t, id)
+	shard.ClusterVersion = 1
+	return shard
+}
+
+// startShortfall leaves a quarter of the floor and of the burst backed.
+func (s *tokenShard) startShortfall() {
+	contract := tokenContract
+	contract.ReservedTokens = 25
+	s.setPlans(contract, nil)
+}
+
+func TestShortfallRefusesWhatTheWholeFloorWouldAdmit(t *testing.T) {
+	s := newFinalizedTokenShard(t, 0)
+	s.advance(5 * time.Second)
+	s.startShortfall()
+	require.Equal(t, ledger.Reserved, s.decide(s.newAttempt(2)))
+	s.complete(1, 700, 0, 0)
+	s.advance(4 * time.Second)
+	require.Equal(t, ledger.AboveFloor, s.decide(s.newAttempt(2)))
+	s.advance(time.Second)
+	require.Equal(t, ledger.Shortfall, s.decide(s.newAttempt(2)), "the floor has repaid the debt, the reservation has not")
+	s.setPlans(tokenContract, nil)
+	require.Equal(t, ledger.Reserved, s.decide(s.newAttempt(2)), "no shortfall outlasts the lack of capacity")
+}
+
+func TestShortfallBacksOnlyItsShareOfTheSavedBurst(t *testing.T) {
+	s := newFinalizedTokenShard(t, 0)
+	s.advance(5 * time.Second)
+	s.startShortfall()
+	assuredTokens := 0
+	for range 4 {
+		for s.decide(s.newAttempt(5)) == ledger.Reserved {
+			s.complete(s.LastDecision, 5, 0, 0)
+			assuredTokens += 5
+		}
+		s.advance(time.Second)
+	}
+	require.Equal(t, 75+3*25, assuredTokens)
+	s.setPlans(tokenContract, nil)
+	require.EqualValues(t, 300, s.getRemaining(), "the savings are kept")
+}
+
+func TestMoveDoesNotChargeWhatTheGainsHaveRepaid(t *testing.T) {
+	source, target := newFinalizedTokenShard(t, 0), newFinalizedTokenShard(t, 1)
+	advance := func(duration time.Duration) {
+		source.advance(duration)
+		target.advance(duration)
+	}
+	owners := []catalog.Owner{{State: catalog.OwnerSealing}, {Sequence: 1, Shard: 1}}
+	newAttempt := func() protocol.Attempt {
+		attempt := source.newAttempt(2)
+		attempt.Redirect = source.NewRedirect(&attempt, &owners[1])
+		return attempt
+	}
+	advance(5 * time.Second)
+	source.decide(source.newAttempt(2))
+	source.setPlans(tokenContract, owners)
+	target.setPlans(tokenContract, owners)
+	advance(time.Second)
+	require.Equal(t, ledger.Reserved, target.decide(newAttempt()))
+	source.complete(1, 250, 0, 0)
+	advance(10 * time.Second)
+	target.complete(1, 301, 0, 0)
+	advance(time.Second)
+	require.EqualValues(t, 100*catalog.TokenWeightScale, target.GetFloorStatus(new(newAttempt())).Remaining)
+}
+
 func TestPlansBeyondTheTokenCapacityAreVoid(t *testing.T) {
 	plans := &record.Plans{CapacityRPS: []uint64{10}, CapacityTokens: []uint64{200}, Plans: catalog.Plans{{
 		Contracts: []catalog.Contract{tokenContract, {Tenant: 2, Model: 1, FloorRPS: 6, ReservedRPS: 5}},
@@ -182,9 +252,12 @@ func TestMovesChangeNoDecision(t *testing.T) {
 		shard           *tokenShard
 		id, referenceID protocol.DecisionID
 	}
-	for seed := range uint64(40) {
+	for seed := range uint64(80) {
 		random, reference := rand.New(rand.NewPCG(seed, 0)), newTokenShard(t, 0)
 		shards := []*tokenShard{newTokenShard(t, 0), newTokenShard(t, 1), newTokenShard(t, 2)}
+		for _, shard := range append(shards, reference) {
+			shard.ClusterVersion = codec.ClusterVersion(seed / 40)
+		}
 		owners := []catalog.Owner{{}}
 		var open []openTicket
 		offerRequest := func() {

@@ -50,18 +50,17 @@ func (l *Ledger) GetFloorStatus(attempt *protocol.Attempt) (status FloorStatus) 
 		return status
 	}
 	var costs ledgerstate.WindowCosts
-	floor, reserved, burst := contract.GetCostLimits()
-	backed := reserved
+	owed, backed, _ := contract.GetCostLimits()
 	if contract.IsTokenFloor() {
 		balance := l.getBalance(account, contract, &attempt.Redirect)
 		costs = *balance.GetWindow(attempt.Arrival.Window())
-		backed = min(costs.Carry+reserved, contract.GetReservedBurst())
+		owed, backed = costs.GetOpeningBalances(contract)
 		status.Cost = max(int64(attempt.Size.GetMinPromptTokens())*int64(contract.Weights.CachedInput), 1)
 	} else {
 		counts := l.getWindowCounts(account, attempt)
 		costs.Offered, costs.Assured = int64(counts.Offered), int64(counts.Assured)
 	}
-	status.Remaining = min(costs.Carry+floor, burst) - costs.Offered
+	status.Remaining = owed - costs.Offered
 	switch {
 	case !contract.Covers(attempt.Size):
 	case status.Remaining <= 0:

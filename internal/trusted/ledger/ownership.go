@@ -58,7 +58,7 @@ func (l *Ledger) NewRedirect(attempt *protocol.Attempt, next *catalog.Owner) pro
 				handover.Balance = l.getBalance(account, contract, &attempt.Redirect)
 				handover.Balance.Settled.Shard = l.Shard
 			}
-			redirect.Handover = handover.Encode()
+			redirect.Handover = handover.Encode(l.ClusterVersion)
 		}
 	}
 	return redirect

@@ -12,20 +12,12 @@ import (
 // Invariant: a Credit reverses exactly the bill of an unsettled ticket, and settles it. So a ticket has at most one,
 // and none after its delivery was confirmed.
 
-// An account may have minUnsettledTickets, and beyond that no more than remain of maxUnsettledTickets, so it never
-// takes the room of the others. A further completion with a key is settled at once. Gateways bound those without one.
-const (
-	maxUnsettledTickets = 1 << 20
-	minUnsettledTickets = 1 << 12
-)
-
 func (l *Ledger) addUnsettled(ticket *Ticket, unsettled Unsettled, isKeyless bool) {
 	unsettled.CompletedAt = l.Time
 	if isKeyless && !ticket.Shared {
 		unsettled.Gateway = ticket.Gateway
 	}
-	limit := max(minUnsettledTickets, maxUnsettledTickets-l.GetUnsettledCount())
-	if isKeyless || l.GetAccountUnsettledCount(unsettled.Account) < limit {
+	if l.ClusterVersion > 0 || isKeyless || l.HasUnsettledRoom(unsettled.Account) {
 		l.InsertUnsettled(&unsettled)
 	}
 }

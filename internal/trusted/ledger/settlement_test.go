@@ -121,3 +121,14 @@ func TestTenantWithUnfetchedResultsLeavesRoomForOthers(t *testing.T) {
 	require.NoError(t, state.Apply(completeTicket(t, state, 3, false)))
 	require.NoError(t, state.Apply(completeTicket(t, state, 2, true)))
 }
+
+func TestResultBeyondAnAccountsRoomCanBeCredited(t *testing.T) {
+	state := newLedger(t, 1, 1)
+	state.ClusterVersion = 1
+	for range 1 << 19 {
+		completeTicket(t, state, 2, false)
+	}
+	account, _ := state.FindAccount(2, 1)
+	require.False(t, state.HasUnsettledRoom(account))
+	require.NoError(t, state.Apply(completeTicket(t, state, 2, false)))
+}

@@ -47,7 +47,8 @@ type outputStore struct {
 	// usedBytes is the sum of tenantBytes, which count the outputs whose jobs have ended.
 	usedBytes   int
 	tenantBytes map[protocol.TenantID]int
-	// awaitedBytes is the part of tenantBytes that the jobs of isAwaitedAssured produced, and awaitedTotalBytes its sum.
+	// awaitedBytes is the part of tenantBytes that the jobs of isAwaitedAssured produced. awaitedTotalBytes sums each
+	// tenant's up to its minimum, so that one large result does not take the room of the others.
 	awaitedBytes      map[protocol.TenantID]int
 	awaitedTotalBytes int
 	free              []*output
@@ -124,8 +125,9 @@ func (s *outputStore) charge(finished *output, byteCount int) {
 	s.usedBytes += byteCount
 	s.tenantBytes[finished.Tenant] += byteCount
 	if finished.isAwaited {
+		previous, minimum := s.awaitedBytes[finished.Tenant], s.maxBytes/awaitedMinimumDivisor
 		s.awaitedBytes[finished.Tenant] += byteCount
-		s.awaitedTotalBytes += byteCount
+		s.awaitedTotalBytes += min(previous+byteCount, minimum) - min(previous, minimum)
 	}
 }
 

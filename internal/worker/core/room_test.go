@@ -46,3 +46,14 @@ func TestContractsUnfetchedResultsLeaveRoomForBestEffortTenants(t *testing.T) {
 	require.True(t, runJob(100, protocol.PriorityBestEffort, false).Billed)
 	require.True(t, runJob(101, protocol.PriorityBestEffort, true).Billed)
 }
+
+func TestLargeAwaitedResultLeavesRoomForOtherTenants(t *testing.T) {
+	limits := core.NewDefaultLimits()
+	limits.MaxUnfetchedBytes = 1 << 20
+	f := newFixture(limits, 1, 0)
+	for id, resultBytes := range []int{limits.MaxUnfetchedBytes, 1} {
+		result := f.runJob(uint64(id+1), make([]byte, resultBytes), withPriority(protocol.PriorityConforming),
+			func(d *protocol.Dispatch) { d.Tenant, d.IsAwaited = protocol.TenantID(id+1), true })
+		require.True(t, result.Outcome.Billed)
+	}
+}
