@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 	"github.com/floorguard/floorguard/internal/tools/devcluster"
 )
 
@@ -82,4 +83,20 @@ func testReplayAfterRefusal(t *testing.T, c *cluster) {
 		require.Equal(t, original.body, c.send(t, http.StatusOK, stream).body)
 		c.send(t, refusal.status, call{tenant: "hobby", id: "stream", body: body + " "})
 	}
+}
+
+func TestStreamIsReplayedAfterItsSizeLimitWasLowered(t *testing.T) {
+	const reason = "the replay of a billed stream is refused"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		c := startCluster(t, devcluster.Options{Guards: 1, Gateways: 1, Workers: 1, ServiceTimeMS: 1})
+		stream := call{tenant: "hobby", id: "stream", body: formatChat(1, true) + strings.Repeat(" ", 2000)}
+		c.send(t, http.StatusOK, stream)
+		require.NoError(t, c.KillNode("gateway-1"))
+		require.NoError(t, c.RestartNode("gateway-1", "--max-request-bytes", "1000"))
+		waitUntil(t, func() bool {
+			response, err := c.open(t.Context(), t, call{tenant: "hobby", body: shortChat})
+			return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+		})
+		require.NotEqual(t, http.StatusRequestEntityTooLarge, c.sendOnce(t, stream).StatusCode, reason)
+	})
 }

@@ -10,4 +10,4 @@
 - **Trap:** The time is also an index: lookups skip the archive's runs, and routes the former shards, whose times are all earlier. A key that was stored without its time must never be looked up with it.
   So `opaque_idempotency_keys` cannot be unset.
 - **Cost:** An opaque key's lookup probes every run's filter, as a UUIDv4's does, and its decision takes 2 more bytes.
-- **Test:** `TestKeyInTheFormOfAULIDCarriesATimeUnlessItIsOpaque`, `TestOpaqueKeysRunOnceWhateverTimeTheySeemToCarry`.
+- **Test:** `TestKeyInTheFormOfAULIDCarriesATimeUnlessItIsOpaque`, `TestOpaqueKeysRunOnceWhateverTimeTheySeemToCarry`. `TestRandomKeyIsNotTakenForAULIDByDefault` is expected to fail.

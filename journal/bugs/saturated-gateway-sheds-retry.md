@@ -12,4 +12,4 @@
     an outage of healthy guards, and 0.3.0 documents the 429.
   - Sending the duplicates that lookups find before other best-effort attempts. 108 still got 429, and 2 got 503.
 - **Fix:** The answer says that it is unchecked, with `Floorguard-Ticket-Unknown` and its own message. A new error code would have broken clients that match on `overloaded`, and the log's counts by code. It costs nothing for an admitted request.
-- **Test:** `TestSaturatedGatewayMarksTheKeysThatItShedsWithoutALookup`.
+- **Test:** `TestSaturatedGatewayMarksTheKeysThatItShedsWithoutALookup`. `TestSaturatedGatewayDoesNotShedTheRetryOfAnAdmittedKey` is expected to fail.

@@ -9,4 +9,5 @@
 - **Cost:** A full cache of 128 MiB with 277,000 results took 0.5 s to save and 0.5 s to load, and 0.7% of them, the oldest, no longer fitted. The responses of a removed worker stay on its disk.
 - **Open:** Eviction from the cache, and a stop without `--data-dir`. HTTP has no acknowledgement of a response, so a lost one looks like any other.
   Only keeping every response for the whole retention would cover it, and no fixed amount of memory holds that.
+- **Narrowed:** A response is no longer written after the client's FIN (`busy-gateway-bills-departed-clients.md`). A credit for one that TCP never acknowledges was not built: a client can read the packets and withhold its acknowledgements.
 - **Test:** `TestRetryGetsAFetchedResultAfterAGracefulRestart`, `TestFetchedResultOutlivesANewEpoch`. `TestWriteIsCompleteOnlyOnceTheClientHasAcknowledgedIt` is expected to fail.

@@ -109,7 +109,7 @@ func (c *checker) checkAcknowledgement(a *Attempt) {
 	isSameOutcome := a.State == t.outcome.State && (a.State == "completed" || a.Code == t.outcome.Code)
 	c.expect(
 		"P4 every observer sees the logged outcome",
-		isSameOutcome && (a.Kind != kindLookup || a.Billed == t.outcome.Billed || !a.Billed && len(t.credits) > 0),
+		isSameOutcome && (a.Kind != kindLookup || c.isBilledAsLogged(a, t)),
 		a,
 		t.outcome,
 	)
@@ -126,6 +126,16 @@ func (c *checker) checkAcknowledgement(a *Attempt) {
 			a,
 		)
 	}
+}
+
+// isBilledAsLogged reports whether a lookup shows the ticket's bill as it was at some time during the lookup.
+func (c *checker) isBilledAsLogged(a *Attempt, t *ticket) bool {
+	if len(t.credits) == 0 {
+		return a.Billed == t.outcome.Billed
+	} else if a.Billed {
+		return a.Sent.Before(t.credits[0].Time.Add(c.Plan.Tolerance))
+	}
+	return a.Finished.After(t.credits[0].Time.Add(-c.Plan.Tolerance))
 }
 
 func isIDFree(t *ticket) bool {
@@ -206,6 +216,13 @@ func (c *checker) checkOutcome(t *ticket, h *history) {
 		}), outcome, h.attempts)
 		c.checkCancellationBill(t, h, &execution)
 	case outcome.Code == "timeout" && outcome.Billed:
+		c.expect(
+			"Billing: a timeout is billed only if its stream ran into the last eighth of request_timeout",
+			execution.End.Sub(t.admit.ArrivalTime) >= requestTimeout*7/8-c.Plan.Tolerance ||
+				c.faults.mayAffect(execution.Worker, execution.Start, outcome.Time),
+			outcome,
+			execution,
+		)
 		c.checkCancellationBill(t, h, &execution)
 	default:
 		c.expect("Billing: a failure is not billed", !outcome.Billed, outcome)

@@ -37,3 +37,14 @@ func TestResolutionOnAResumedWorker(t *testing.T) {
 		assert.Len(t, c.GetViolatedRules(), testCase.expectedViolationCount, name)
 	}
 }
+
+func TestLookupShowsACreditOnlyFromItsTime(t *testing.T) {
+	c, creditTime := &checker{Record: &Record{Plan: Plan{Tolerance: time.Second}}}, time.Unix(1000, 0)
+	credited := &ticket{outcome: &AuditRecord{Billed: true}, credits: []*AuditRecord{{Time: creditTime}}}
+	for _, offset := range []time.Duration{-time.Minute, time.Minute} {
+		for _, isBilled := range []bool{true, false} {
+			lookup := &Attempt{Sent: creditTime.Add(offset), Finished: creditTime.Add(offset), Billed: isBilled}
+			assert.Equal(t, isBilled == (offset < 0), c.isBilledAsLogged(lookup, credited), "%v, %v", offset, isBilled)
+		}
+	}
+}

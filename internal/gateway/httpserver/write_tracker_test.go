@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
+
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 // trackedBodyBytes exceeds the kernel's buffers of a connection.
@@ -92,4 +94,17 @@ func TestHTTP2ResponseWithoutADataFrameIsUnsent(t *testing.T) {
 	tracker := writeTrackedResponse(t, <-exchanges)
 	require.NoError(t, c.WriteRSTStream(id, http2.ErrCodeCancel))
 	requireWriteEnd(t, tracker, WriteUnsent)
+}
+
+func TestWriteIsCompleteOnlyOnceTheClientHasAcknowledgedIt(t *testing.T) {
+	const reason = "a response that the client has not received is complete"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		f, exchanges := startTrackingServer(t)
+		f.connect(formatPost("/hold", "", ""))
+		exchange := <-exchanges
+		tracker := exchange.TrackWrite()
+		exchange.WriteResponse(http.StatusOK, nil, make([]byte, 512<<10)) // It fits the server's send buffer.
+		exchange.Flush()
+		require.Never(t, func() bool { return tracker.GetState() == WriteComplete }, time.Second, time.Millisecond, reason)
+	})
 }

@@ -101,9 +101,11 @@ func (o *outputReader) deliverChunk(request *Request, chunk *protocol.Chunk) {
 }
 
 // needsClientBeforeChunk reports whether the next chunk is the first, and must not go to a client that has left unseen.
-// A stream can retract its content instead, so it waits only after a pause of this process.
+// On a shared connection the check may wait for other input, so a stream retracts its content instead, unless this
+// process was paused.
 func (o *outputReader) needsClientBeforeChunk(request *Request) bool {
-	return request.Delivery.StreamedBytes == 0 && (!request.Attempt.Stream || request.ReceivedAt < o.lastPause.last)
+	return request.Delivery.StreamedBytes == 0 &&
+		(!request.Attempt.Stream || !request.SharesConnection || request.ReceivedAt < o.lastPause.last)
 }
 
 // deliverBlocks passes on as much of output, which begins at offset, as the client has room for.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 func TestSaturatedGatewayMarksTheKeysThatItShedsWithoutALookup(t *testing.T) {
@@ -28,4 +29,18 @@ func TestSaturatedGatewayMarksTheKeysThatItShedsWithoutALookup(t *testing.T) {
 	h.update(lookedUp, protocol.Update{State: protocol.StateNotFound})
 	require.Equal(t, EndShed, lookedUp.EndReason)
 	require.False(t, lookedUp.IsKeyUnchecked())
+}
+
+func TestSaturatedGatewayDoesNotShedTheRetryOfAnAdmittedKey(t *testing.T) {
+	const reason = "the retry of an admitted key is shed"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		h := newHarness(t, 1, RouteAuto)
+		h.startShedding(bestEffortTenant)
+		for range maxQuota + 1 {
+			h.Submit(h.time, newRequest(bestEffortTenant))
+		}
+		retry := newRequest(bestEffortTenant)
+		retry.Attempt.RequestID = []byte("admitted through another gateway")
+		require.NotEqual(t, EndShed, h.submit(retry).EndReason, reason)
+	})
 }

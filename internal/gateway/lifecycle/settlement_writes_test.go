@@ -28,6 +28,7 @@ func TestBusyGatewayReadsADisconnectBeforeItAnswers(t *testing.T) {
 func TestWholeStreamIsNotDeliveredToAClientThatHadLeft(t *testing.T) {
 	h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
 	request.Attempt.GeneratedID, request.Attempt.Stream, h.hasUnreadInput = true, true, true
+	request.SharesConnection = true
 	link := h.startRunning(request)
 	h.pushChunk(link, 0, []byte("event"), true)
 	h.sendResult(link, protocol.Result{OutputBytes: 5})
@@ -36,6 +37,14 @@ func TestWholeStreamIsNotDeliveredToAClientThatHadLeft(t *testing.T) {
 	h.Abandon(h.time, request)
 	h.runFor(2 * protocol.SessionHeartbeatInterval)
 	require.Equal(t, onlyTicket, h.takeItems().Undelivered)
+}
+
+func TestNoContentIsReportedForAClientThatHadLeft(t *testing.T) {
+	h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
+	request.Attempt.Stream, h.hasUnreadInput = true, true
+	h.pushChunk(h.startRunning(request), 0, []byte("event"), true)
+	h.runFor(2 * maxAckDelay)
+	require.Empty(t, h.acks, "the gateway may fail before it retracts this")
 }
 
 func TestResponseOfWhichNothingWasWrittenIsNotDelivered(t *testing.T) {

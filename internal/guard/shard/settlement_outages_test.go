@@ -10,6 +10,7 @@ import (
 	"github.com/floorguard/floorguard/internal/guard/shard"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 func (f *fixture) finalizeUpgrade() { f.changeCatalog(catalog.Change{ClusterVersion: 1}) }
@@ -152,4 +153,14 @@ func TestAccountWithoutRoomForResultsGetsOnlyItsFloor(t *testing.T) {
 		require.Equal(t, protocol.StateAssigned, f.admit(1, strconv.Itoa(index)).State)
 	}
 	require.Equal(t, protocol.CodeOverloaded, f.admit(1, "best-effort").Outcome.Cause)
+}
+
+// The gateway has written the response, and fails before its next batch.
+func TestResultThatADeadGatewayHasWrittenStaysBilled(t *testing.T) {
+	const reason = "a delivered result is credited"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		f, _ := newCompletedFixture(t, true)
+		f.run(2 * protocol.DeliveryTimeout)
+		require.Zero(t, f.getUsage().CreditedRequests, reason)
+	})
 }

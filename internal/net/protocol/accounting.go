@@ -104,3 +104,9 @@ func (s *Shed) GetCounts() (offeredCount uint64, floor FloorCounts) {
 	}
 	return offeredCount, floor
 }
+
+// IsInvalidRequest reports whether the worker or its model server has refused the request for its content.
+func (o *Outcome) IsInvalidRequest() bool {
+	return o.Cause == CodeWorkerError && (o.BackendStatus == http.StatusBadRequest ||
+		o.BackendStatus == http.StatusRequestEntityTooLarge || o.BackendStatus == http.StatusUnprocessableEntity)
+}

@@ -87,6 +87,14 @@ func (b *Balance) Merge(shard protocol.ShardID, former *Balance) (missing []Sett
 	return missing
 }
 
+// FindLastFullWindow returns LastFullWindow, or now if its gain exceeds the burst, which cluster version 0 knows too.
+func (b *Balance) FindLastFullWindow(now protocol.Window, contract *catalog.Contract) protocol.Window {
+	if _, reserved, burst := contract.GetCostLimits(); b.GetWindow(now).Carry+reserved > burst {
+		return now
+	}
+	return b.LastFullWindow
+}
+
 // GetWindow returns the costs of window. It discards those of the window WindowCount before it.
 func (b *Balance) GetWindow(window protocol.Window) *WindowCosts {
 	costs := &b.windows[uint64(window)%WindowCount]

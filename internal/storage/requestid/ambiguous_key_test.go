@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 func TestKeyInTheFormOfAULIDCarriesATimeUnlessItIsOpaque(t *testing.T) {
@@ -17,4 +18,11 @@ func TestKeyInTheFormOfAULIDCarriesATimeUnlessItIsOpaque(t *testing.T) {
 		require.Equal(t, hasTime, GetAttemptWindow(&protocol.Attempt{RequestID: []byte(key)}) != 0, key)
 		require.Zero(t, GetAttemptWindow(&protocol.Attempt{RequestID: []byte(key), OpaqueID: true}), key)
 	}
+}
+
+func TestRandomKeyIsNotTakenForAULIDByDefault(t *testing.T) {
+	const reason = "a random key carries a time"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		require.Zero(t, GetAttemptWindow(&protocol.Attempt{RequestID: []byte("01QZK7WX3M9TVB2HGRD5NJ8YSP")}), reason)
+	})
 }

@@ -18,6 +18,9 @@ func (t *aggregate) checkCredits(r *request, ticket *ticket) {
 			t.reportRequest(ruleWrongCredit, r, "its client got result_lost, but the audit log has no credit")
 		} else if t.isKeylessResultLost(r, ticket) {
 			t.reportRequest(ruleLostResult, r, "it was billed and not credited, but its client did not get the result")
+		} else if hasAttempt(t.isCreditDue) && !hasAttempt(isReceived) &&
+			!hasAttempt(func(a *history.Attempt) bool { return a.Failure != history.FailureNone }) {
+			t.reportRequest(ruleLostResult, r, "it was billed, and not credited one retention after result_unavailable")
 		}
 		return
 	}
@@ -39,6 +42,12 @@ func (t *aggregate) checkCredits(r *request, ticket *ticket) {
 	case !t.mayHaveLostResult(r, ticket, credit.Time):
 		t.reportRequest(ruleLostResult, r, "its result was lost, although its client stayed and no node failed")
 	}
+}
+
+// isCreditDue reports whether the attempt got result_unavailable so long before the run's end that its credit is logged.
+func (t *aggregate) isCreditDue(attempt *history.Attempt) bool {
+	return attempt.Code == history.CodeResultUnavailable &&
+		attempt.GetEndTime()+resultRetention+creditAllowance < t.run.GetEnd()
 }
 
 // isKeylessResultLost reports whether a billed completion without a key needs a credit: no attempt received it,
@@ -65,15 +74,16 @@ func isReceived(attempt *history.Attempt) bool {
 	return attempt.State == history.StateCompleted && attempt.Code == history.CodeNone && attempt.Completion != 0
 }
 
-// mayHaveLostResult reports whether, before end, a client left or a node of the ticket failed without a graceful stop.
+// mayHaveLostResult reports whether, before end, a node of the ticket failed without a graceful stop, or a client
+// without a key lost its only chance to get the result.
 func (t *aggregate) mayHaveLostResult(r *request, ticket *ticket, end int64) bool {
 	hasFailed := func(all outages) bool {
 		return slices.ContainsFunc(all, func(o outage) bool { return !o.isGraceful && outages{o}.overlaps(r.start, end) })
 	}
 	return ticket.outcome.Node == history.NoNode || hasFailed(t.timeline.workers[ticket.outcome.Node]) ||
 		slices.ContainsFunc(r.attempts, func(a history.Attempt) bool {
-			// Without a key, a client cannot ask again after an inconclusive answer.
-			return a.Failure != history.FailureNone || hasFailed(t.timeline.gateways[a.Gateway]) ||
-				r.isKeyless() && a.Code == history.CodeGuardUnavailable
+			isInconclusive := a.Code == history.CodeGuardUnavailable && a.Decision == ticket.id
+			return hasFailed(t.timeline.gateways[a.Gateway]) ||
+				r.isKeyless() && a.Kind == history.KindSubmit && (a.Failure != history.FailureNone || isInconclusive)
 		})
 }

@@ -1,6 +1,8 @@
 package checker
 
 import (
+	"slices"
+
 	"github.com/floorguard/floorguard/internal/tools/checker/history"
 )
 
@@ -50,7 +52,14 @@ func (t *aggregate) getLastWriteTime(attempt *history.Attempt) int64 {
 // mayHaveWrittenResult reports whether the whole result can have been in flight when an attempt's connection ended.
 func (t *aggregate) mayHaveWrittenResult(r *request, attempt *history.Attempt) bool {
 	return attempt.Failure != history.FailureNone &&
-		(len(r.executions) == 0 || t.isOnFailingGateway(attempt) || r.executions[0].End <= t.getLastWriteTime(attempt))
+		(len(r.executions) == 0 || t.mayHaveMissedDisconnect(attempt) || r.executions[0].End <= t.getLastWriteTime(attempt))
+}
+
+// mayHaveMissedDisconnect reports whether a fault can have kept the end of an attempt's connection from its gateway's
+// kernel. A pause cannot.
+func (t *aggregate) mayHaveMissedDisconnect(attempt *history.Attempt) bool {
+	return t.isOnFailingGateway(attempt) &&
+		slices.ContainsFunc(t.timeline.gateways[attempt.Gateway], func(o outage) bool { return !o.isPause })
 }
 
 // checkResultDelivery checks that only the client's own absence leaves a billed result undelivered.

@@ -96,6 +96,14 @@ var keylessHistories = map[string]struct {
 	"a client leaves before any output, and pays": {[]string{"P6 lost_result"}, func(_ *fixture, r *records) {
 		disconnectEarly(r)
 	}},
+	"a client leaves a paused gateway before the result, and pays": {
+		[]string{"P6 lost_result"},
+		func(f *fixture, r *records) {
+			f.addFault("gateway-1", "gateway", history.EffectUnreachable, 5.01, 7)
+			f.observations.Faults[0].Action = "pause"
+			disconnectEarly(r)
+		},
+	},
 	"a client leaves a stream before any output, and pays": {[]string{"P6 lost_result"}, func(_ *fixture, r *records) {
 		r.attempts[0].Flags |= history.FlagStream
 		disconnectEarly(r)

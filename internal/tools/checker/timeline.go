@@ -19,6 +19,8 @@ const (
 	resolutionBound = 5 * history.Second
 	// resultRetention is the default time for which a worker keeps a result that no client has fetched.
 	resultRetention = 600 * history.Second
+	// creditAllowance is the time in which a credit that is due passes its barrier.
+	creditAllowance = 60 * history.Second
 	// recoveryAllowance is the time that a returning worker has to count again, and a returning
 	// majority to elect leaders.
 	recoveryAllowance = 2 * history.Second
@@ -34,6 +36,7 @@ type outage struct {
 	effect               history.Effect
 	// isGraceful marks a crash that SIGTERM began.
 	isGraceful bool
+	isPause    bool
 }
 
 // outages are the faults of one node by start time, or the periods without a majority.
@@ -94,6 +97,7 @@ func newTimeline(run *history.Run, faults []history.Fault) *timeline {
 			end:        cmp.Or(fault.End, never),
 			effect:     fault.Effect,
 			isGraceful: fault.Action == "stop",
+			isPause:    fault.Action == "pause",
 		}
 		byNode[fault.Node] = append(byNode[fault.Node], span)
 		if fault.Role == "learner" {

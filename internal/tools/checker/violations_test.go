@@ -269,6 +269,14 @@ var brokenHistories = []struct {
 		addExpiredResult(f)
 	}},
 	{"a result is lost without a fault", []rule{ruleLostResult}, func(f *fixture, _ *records) { addLostResult(f) }},
+	{"a result is lost after its client has left", []rule{ruleLostResult}, func(f *fixture, _ *records) {
+		r := addLostResult(f)
+		addFollowUp(r, history.KindLookup).Failure = history.FailureDisconnect
+	}},
+	{"result_unavailable is never credited", []rule{ruleLostResult}, func(f *fixture, _ *records) {
+		addExpiredResult(f).attempts[0].Code = history.CodeResultUnavailable
+		f.run.Phases[len(f.run.Phases)-1].Seconds += 700
+	}},
 	{"result_lost has no credit", []rule{ruleWrongCredit}, func(f *fixture, _ *records) {
 		addExpiredResult(f).attempts[0].Code = history.CodeResultLost
 	}},

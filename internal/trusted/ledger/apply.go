@@ -65,10 +65,8 @@ func (l *Ledger) Apply(next record.Record) error {
 }
 
 func (l *Ledger) applyGateway(next *record.Gateway) {
-	l.gateway = l.EnsureGateway(next.Incarnation)
-	l.gateway.LastSeen = l.Time
+	l.gateway = l.RecordGatewayContact(next.Incarnation)
 	l.gateway.ForgetDecided(next.DecidedBelow)
-	l.RecordGatewayContact()
 }
 
 func (l *Ledger) applyDecision(decision *record.Decision) error {
@@ -180,7 +178,8 @@ func (l *Ledger) applyOutcome(next *record.Outcome) error {
 	billed := l.EnsureBilledAccount(ticket)
 	account := &l.GetAccounts()[billed]
 	account.Usage[ticket.Class].Add(outcome)
-	if ticket.Estimate != 0 && (outcome.Billed || assigned && outcome.Cause == protocol.CodeCancelled) {
+	isRefunded := l.ClusterVersion > 0 && outcome.IsInvalidRequest()
+	if ticket.Estimate != 0 && (outcome.Billed || assigned && outcome.Cause == protocol.CodeCancelled || isRefunded) {
 		l.settleTicket(ticket, outcome)
 	}
 	closed := requestid.Entry{

@@ -62,13 +62,9 @@ func (l *Ledger) getBalance(account uint32, contract *catalog.Contract, redirect
 		missing = balance.Merge(l.Shard, &former)
 	}
 	l.chargeBalance(account, &balance, min(balance.LastWindow, now), 0, 0)
-	_, reserved, burst := contract.GetCostLimits()
-	for _, settled := range missing {
-		fullWindow := balance.LastFullWindow
-		if balance.GetWindow(now).Carry+reserved > burst {
-			fullWindow = now
-		}
-		if idleCount := int64(fullWindow - settled.LastWindow - 1); idleCount > 0 { // Those gains have paid for it.
+	_, reserved, _ := contract.GetCostLimits()
+	for _, settled := range missing { // The gains up to a full balance have paid for it.
+		if idleCount := int64(balance.FindLastFullWindow(now, contract) - settled.LastWindow - 1); idleCount > 0 {
 			settled.Cost = max(settled.Cost-reserved*min(idleCount, maxGainWindows), 0)
 		}
 		if settled.LastWindow >= l.Time.Add(-catalog.MinHandoverTime).Window() {
@@ -88,14 +84,16 @@ func (l *Ledger) chargeRest(account uint32, balance *Balance, rest int64) {
 }
 
 // settleTicket charges what a ticket costs beyond its estimate. A cancellation without a bill costs its prompt,
-// or a tenant could have workers read prompts far beyond its floor.
+// or a tenant could have workers read prompts far beyond its floor. An invalid request costs nothing.
 func (l *Ledger) settleTicket(ticket *Ticket, outcome *protocol.Outcome) {
 	contract := l.GetContract(ticket.Account, l.Time.Window())
 	if contract == nil || !contract.IsTokenFloor() {
 		return
 	}
 	balance := l.getBalance(ticket.Account, contract, new(protocol.Redirect))
-	if !outcome.Billed {
+	if outcome.IsInvalidRequest() {
+		outcome = new(protocol.Outcome)
+	} else if !outcome.Billed {
 		outcome = &protocol.Outcome{PromptTokens: ticket.Size.GetMinPromptTokens()}
 	}
 	rest, settled := contract.Weights.GetCost(outcome)-ticket.Estimate, &balance.Settled
