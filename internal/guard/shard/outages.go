@@ -35,10 +35,13 @@ func (o *outageTracker) recordStep(current *ledger.Ledger, previousTime protocol
 		o.hasStarted = true
 		o.gatewayHeardAt = step.elapsed - step.now.Sub(current.GatewayHeardAt)
 		o.unreachableAt = step.elapsed - step.now.Sub(current.GatewaysResumedAt)
-		o.outcomeGraceEnd = o.unreachableAt + maxOutcomeGrace
+		silenceStart := current.GatewaysResumedAt.Add(-ledgerstate.MaxGatewaySilence)
+		if step.catalog.Clocks.GetAge(silenceStart, current.GatewaysResumedAt) == ledgerstate.MaxGatewaySilence {
+			o.outcomeGraceEnd = o.unreachableAt + maxOutcomeGrace
+		}
 	}
-	if isFirst || gap > maxElapsedStep {
-		o.outcomeGraceEnd = max(o.outcomeGraceEnd, step.elapsed+min(gap/2, maxOutcomeGrace))
+	if isFirst || gap > maxElapsedStep { // A step of cluster time makes no ticket overdue.
+		o.outcomeGraceEnd = max(o.outcomeGraceEnd, step.elapsed+min(step.getAge(previousTime)/2, maxOutcomeGrace))
 	}
 	if max(gap, step.elapsed-o.gatewayHeardAt) > ledgerstate.MaxGatewaySilence ||
 		step.catalog.Restore.Suspension.CoversAPIKeys() {

@@ -357,6 +357,10 @@ func (c *checker) checkFloor(sent *attempt) bool {
 		return false // Duplicates use no floor, and these exceed the shard's capacity.
 	}
 	window := sent.Attempt.Arrival.Window()
+	if step := c.scenario.ClockStep; step != 0 && sent.Status.State == protocol.StateRefused &&
+		(sent.Status.Window.Start().Sub(window.Start())-step).Abs() <= time.Second {
+		window = sent.Status.Window // The leader has moved a stamp from before the step.
+	}
 	// Contracts for a window are final once it has begun.
 	index := slices.IndexFunc(
 		c.catalogs,

@@ -145,7 +145,8 @@ func (l *shardLeadership) drawProposals() {
 	behavior, position := (l.Seed+uint64(l.now/time.Second))%4, 0
 	for _, request := range l.step.Batch.Requests {
 		for index := range request.Attempts {
-			if l.Catalog.Get().Ownerships.IsFormerOwner(request.Attempts[index].Tenant, l.id) {
+			sent := &request.Attempts[index]
+			if sent.Model == 0 || l.Catalog.Get().Ownerships.IsFormerOwner(sent.Tenant, l.id) {
 				continue
 			}
 			proposal := &l.step.Batch.Proposals[position]
