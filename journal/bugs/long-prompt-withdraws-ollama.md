@@ -5,3 +5,5 @@
 - **Cause.** Ollama serves nothing during a prompt, shows no progress, and cannot cancel it.
 - **Fix.** None. The worker already closes such a request first. Waiting longer would let a prompt's size hide a real hang. `max_request_tokens` bounds the prompts of contracts.
 - **Test.** Expected to fail: `TestPromptBeyondTheLoadTimeoutKeepsOllamaLive`.
+- **Considered.** Refusing a prompt whose measured time exceeds `--load-timeout` before it is sent. Ollama caches prefixes without reporting that, so a conversation that has grown turn by turn would be refused
+  although its next turn takes seconds. Not built.
