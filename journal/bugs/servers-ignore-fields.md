@@ -5,8 +5,8 @@
   generated 201 tokens for `max_tokens: 0`, and reasoned with thinking disabled. So did templates whose switch is `thinking`.
 - **Cause.** One list of forwarded fields served all servers, and each server silently ignores the fields that it does not know.
 - **Fix.** `backend/serverfields.go` has the servers that obey each field. The worker sends an equivalent, removes a value that asks for nothing, or answers 400 with the field's name.
-  The chat fields were compared with the request types in the source of vLLM, SGLang and Ollama 0.24. llama.cpp's named tool, limit of 0 and prefill were run on build 9222; its sampling fields, and the fields of
-  text completions and embeddings on vLLM and SGLang, were not checked again. The same mistake: later releases of vLLM ignore `guided_*`, and llama.cpp ignores `reasoning_effort` and `dimensions`.
+  The chat fields were compared with the request types in the source of vLLM, SGLang and Ollama 0.24. So were those of text completions. llama.cpp's named tool, `reasoning_effort` and `dimensions` were run on build 9222;
+  its sampling fields, and the fields of embeddings on vLLM and SGLang, were not. The same mistake: later releases of vLLM ignore `guided_*` and `best_of`, and llama.cpp ignores `reasoning_effort` and `dimensions`.
 - **Rejected.** Running `n` as parts on Ollama: each part is a further stream to cancel, which can cost Ollama a slot. Dropping a second call for `parallel_tool_calls: false`: that imitates a server, and bills hidden output.
   Sending `budget_tokens` to vLLM as `thinking_token_budget`: it is only a target in Anthropic's API, which requires it, and vLLM needs a setting for it.
 - **Test.** `TestIgnoredFieldIsReplacedByAnEquivalent`, `TestIgnoredFieldIsRefusedByName`, `TestThinkingSetsTheSwitchOfEveryTemplate`.

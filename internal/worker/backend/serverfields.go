@@ -34,7 +34,7 @@ var fieldSupport = buildFieldSupport(map[serverSet]string{
 	serverVLLM | serverLlamaCpp:              `echo`,
 	serverSGLang | serverOllama:              `reasoning`,
 	serverVLLM | serverSGLang:                `repetition_penalty min_tokens stop_token_ids skip_special_tokens`,
-	serverVLLM: `best_of use_beam_search length_penalty allowed_token_ids bad_words repetition_detection
+	serverVLLM: `use_beam_search length_penalty allowed_token_ids bad_words repetition_detection
 		structured_outputs guided_json guided_regex guided_choice guided_grammar guided_whitespace_pattern structural_tag
 		documents add_special_tokens truncate_prompt_tokens truncation_side normalize use_activation embed_dtype endianness
 		include_reasoning thinking_token_budget include_stop_str_in_output spaces_between_special_tokens`,
@@ -42,7 +42,7 @@ var fieldSupport = buildFieldSupport(map[serverSet]string{
 	serverLlamaCpp: `typical_p top_n_sigma repeat_penalty repeat_last_n dry_multiplier dry_base dry_allowed_length
 		dry_penalty_last_n dry_sequence_breakers xtc_probability xtc_threshold dynatemp_range dynatemp_exponent mirostat
 		mirostat_tau mirostat_eta n_predict grammar json_schema embd_normalize reasoning_format`,
-	0: `functions function_call verbosity modalities audio suffix`,
+	0: `best_of functions function_call verbosity modalities audio suffix`,
 })
 
 // completionFieldSupport replaces fieldSupport in a text completion.
@@ -126,6 +126,9 @@ func (a fieldAdapter) adaptFields() error {
 		return err
 	}
 	a.adaptReasoning()
+	if count := gjson.Parse(a.getField("best_of")); count.Exists() && count.Num == gjson.Parse(a.getField("n")).Num {
+		a.deleteFields("best_of") // Every candidate is returned.
+	}
 	for index := 0; index < len(*a.jsonObject); index++ {
 		member := (*a.jsonObject)[index]
 		if a.isObeyed(member.name) {

@@ -41,6 +41,7 @@ func TestIgnoredFieldIsReplacedByAnEquivalent(t *testing.T) {
 		{"vLLM", `"reasoning_effort":"none"`, `"reasoning_effort":"none",` + thinkingOff},
 		{"vLLM", `"repeat_penalty":1.1,"max_tokens":0`, `"repetition_penalty":1.1,"max_tokens":0`},
 		{"vLLM", `"guided_regex":"a"`, `"guided_regex":"a","structured_outputs":{"regex":"a"}`},
+		{"SGLang", `"n":2,"best_of":2`, `"n":2`},
 		{"SGLang", `"include_stop_str_in_output":true`, `"no_stop_trim":true`},
 		{"unknown", `"mirostat":1,"regex":"a"`, `"mirostat":1,"regex":"a"`},
 	} {
@@ -57,7 +58,7 @@ func TestIgnoredFieldIsRefusedByName(t *testing.T) {
 			`"parallel_tool_calls":false,` + toolsField, `"logit_bias":{"1":5}`, `"chat_template_kwargs":{"a":1}`,
 		},
 		"llama.cpp": {`"max_tokens":0`, `"tool_choice":{"type":"allowed_tools"},` + toolsField, `"min_tokens":5`},
-		"vLLM":      {`"regex":"a"`, `"functions":[{"name":"f"}]`, `"json_schema":{"type":"string"}`},
+		"vLLM":      {`"best_of":2`, `"regex":"a"`, `"functions":[{"name":"f"}]`, `"json_schema":{"type":"string"}`},
 		"SGLang":    {`"guided_regex":"a"`, `"include_reasoning":false`, `"bad_words":["a"]`},
 		"unknown":   {`"max_tokens":0`},
 	} {
