@@ -44,7 +44,7 @@ func (t *aggregate) checkCredits(r *request, ticket *ticket) {
 	}
 }
 
-// isCreditDue reports whether the attempt got result_unavailable so long before the run's end that its credit is logged.
+// isCreditDue reports whether the attempt got result_unavailable so long before the run ends that a credit is due.
 func (t *aggregate) isCreditDue(attempt *history.Attempt) bool {
 	return attempt.Code == history.CodeResultUnavailable &&
 		attempt.GetEndTime()+resultRetention+creditAllowance < t.run.GetEnd()
