@@ -165,3 +165,25 @@ func TestDashboardFiguresEqualTheReport(t *testing.T) {
 		"GUARD_PIDS="+strings.Join(guardPIDs, ","),
 	)
 }
+
+func TestDashboardHistoryEqualsTheReport(t *testing.T) {
+	t.Parallel() // It mostly waits for the end of an interval, and for samples.
+	browser := testenv.RequireProgram(t, "chromium")
+	testenv.RequireNodeModules(t, repositoryRoot)
+	c := startDev(t, t.TempDir(), "--gateways", "1", "--workers", "1", "--tenants", writeFile(t, `tenants:
+- {name: acme, contracts: [{model: sim, floor_rps: 100, deadline_ms: 5000}]}
+- {name: tokens, contracts: [{model: sim, floor_tokens_per_second: 2000, deadline_ms: 5000}]}`))
+	runNodeTest(t, "dashboard_history.test.js",
+		"CHROMIUM="+browser,
+		"LINK="+c.getDashboardLink(),
+		runMainVariable+"=1",
+		"FLOORGUARD="+newCommand(t).Path,
+		"CLUSTER_FILE="+filepath.Join(c.directory, clusterfile.FileName),
+		"READ_ONLY_TOKEN="+c.createKey("token", "create", "--read-only").Secret,
+		"API_KEY="+c.file.APIKeys["acme"],
+		"TOKEN_FLOOR_API_KEY="+c.file.APIKeys["tokens"],
+		"GATEWAY_URL="+c.file.FindNode("gateway-1").URL,
+		"WORKER_PIDS="+strconv.Itoa(c.file.FindNode("worker-1").PID),
+		fmt.Sprintf("MAJORITY_PIDS=%d,%d", c.file.FindNode("guard-1").PID, c.file.FindNode("guard-2").PID),
+	)
+}

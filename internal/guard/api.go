@@ -74,14 +74,14 @@ func (n *Node) GetShardStats(shard protocol.ShardID) (summary *stats.Summary) {
 	n.ReadShardStats(shard, func(counts *stats.Collector, state *ledger.Ledger) {
 		summary = counts.Summarize(state, current, now)
 	})
-	if summary != nil && n.hasLostAllLearners(shard) { // The log has the switch only after a request.
+	if summary != nil && n.HasLostAllLearners(shard) { // The log has the switch only after a request.
 		summary.LearnerFallback = true
 	}
 	return summary
 }
 
-// hasLostAllLearners reports whether this process leads the shard, and is connected to none of its learners.
-func (n *Node) hasLostAllLearners(shard protocol.ShardID) bool {
+// HasLostAllLearners reports whether this process leads the shard, and is connected to none of its learners.
+func (n *Node) HasLostAllLearners(shard protocol.ShardID) bool {
 	links := n.ListLearners(shard)
 	return n.IsLeading(shard) && len(links) > 0 &&
 		!slices.ContainsFunc(links, func(link learnerclient.LinkState) bool { return link.IsConnected })
@@ -144,7 +144,7 @@ func mergeAssignedCounts(states []dispatch.WorkerState, committed map[protocol.W
 
 // GetFallbackReason returns why a shard that this process leads ignores the learner now, or "".
 func (n *Node) GetFallbackReason(shard protocol.ShardID) string {
-	if n.hasLostAllLearners(shard) {
+	if n.HasLostAllLearners(shard) {
 		return "no learner is connected"
 	}
 	if host := n.getShard(shard); host != nil {

@@ -133,6 +133,7 @@ await test("a dead learner and a silent gateway show as warnings", async () => {
   process.kill(Number(getVariable("LEARNER_PID")), "SIGKILL");
   await waitForText("#warnings", /learner .* is down/);
   await waitForText("#tiles", /Learner\s*Fallback\s*no learner is connected/);
+  await waitForText("#events tr", /learner ".*" is down/);
   const gatewayPid = Number(getVariable("GATEWAY_PID"));
   process.kill(gatewayPid, "SIGSTOP");
   try {
@@ -149,7 +150,11 @@ await test("the page outlives a guard, and shows a lost majority as unknown load
   process.kill(Number(getVariable("GUARD_1_PID")), "SIGKILL");
   await waitForText("#guards tr", /guard-1.*control down/);
   await page.reload();
-  for (const text of ["guard guard-1 is down", 'gateway "gateway-1" sends no counts', 'model "sim" has a shortfall']) {
+  for (const text of [
+    'guard "guard-1" is down',
+    'gateway "gateway-1" sends no counts',
+    'model "sim" has a shortfall',
+  ]) {
     await waitForText("#events tr", text);
   }
   await waitForText("#recent", /\d problems in the last \d+ (s|min)/);

@@ -132,7 +132,7 @@ await test("a new leader has the same figures", async () => {
   await waitForText("#guards tr", new RegExp(`${leader}.*shard-0 down`));
   const after = await waitForReportedTotals();
   assert.deepEqual([after.late, after.open, after.floor_missed], [6, 0, before.floor_missed]);
-  await waitForText("#events tr", /[1-9]\d in-floor requests were not admitted, .* most affected: acme/);
+  await waitForText("#events tr", /[1-9]\d in-floor requests were not admitted; most affected: acme/);
   await waitForText("#tiles", /Latency p99\s*(2[89]|3\d),\d{3} ms/);
 });
 

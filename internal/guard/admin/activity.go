@@ -39,6 +39,10 @@ type ShardActivity struct {
 	Latency map[string][]uint64 `json:"latency"`
 	// MinuteLatency holds those of both classes in the last minute.
 	MinuteLatency []uint64 `json:"minute_latency"`
+	// Refused counts the refused and shed requests that arrived in each window from RefusedFrom on. Totals has
+	// them when they are logged, which after an outage is all at once.
+	Refused     []uint64        `json:"refused"`
+	RefusedFrom protocol.Window `json:"refused_from"`
 	// Gaps holds the first and the last window of each range in which counts are missing.
 	Gaps      [][2]protocol.Window `json:"gaps"`
 	Contracts []ContractActivity   `json:"contracts"`
@@ -103,6 +107,7 @@ func (s *server) getActivity(ctx context.Context, r *request) (any, error) {
 			entry.Leader = leader.Name
 			entry.Time = s.node.Now().UTC()
 			entry.MinuteLatency = counts.GetMinuteLatency(now).Buckets[:]
+			entry.Refused, entry.RefusedFrom = counts.ListRefusals(activity.FirstWindow, last), activity.FirstWindow
 			for _, gap := range counts.ListGaps(current.Gateways, activity.FirstWindow, now) {
 				entry.Gaps = append(entry.Gaps, [2]protocol.Window{gap.First, gap.Last})
 			}

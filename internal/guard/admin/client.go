@@ -170,6 +170,7 @@ func (c *Client) getStatus(ctx context.Context, query string) (*Status, error) {
 				return next.status, nil
 			case newest == nil || next.status.Time.After(newest.Time):
 				newest = next.status
+				c.preferred.Store(int64(next.urlIndex))
 			}
 		}
 	}

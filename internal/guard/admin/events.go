@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/guard"
@@ -33,6 +34,8 @@ type Event struct {
 type Condition struct {
 	Text      string `json:"text"`
 	IsProblem bool   `json:"problem"`
+	// IsChange marks a change, which has no duration.
+	IsChange bool `json:"change,omitzero"`
 }
 
 // eventLog has the events of one guard, in the order of their starts.
@@ -83,6 +86,35 @@ func mergeEvents(events []Event) []Event {
 	return merged
 }
 
+// describeIncident returns the event from the start of the incident's first window to the end of its last.
+func describeIncident(current *catalog.Catalog, incident *stats.Incident) Event {
+	prefix, class, verb, result := "", "in-floor", "were", "not admitted"
+	noun := "requests"
+	if incident.Count == 1 {
+		noun, verb = "request", "was"
+	}
+	if incident.IsIncomplete {
+		prefix = "at least "
+	}
+	switch incident.Kind {
+	case stats.MissFloorUnknown:
+		prefix, class, verb, result = "", "refused", "may have been", "in-floor"
+	case stats.MissDeadline:
+		class, result = "conforming", "late or failed"
+	case stats.MissFloor:
+	}
+	var names []string
+	for _, id := range incident.ListTenants(maxMissedTenants) {
+		if tenant := current.GetTenant(id); tenant != nil {
+			names = append(names, tenant.Name)
+		}
+	}
+	text := fmt.Sprintf("%s%d %s %s %s %s; most affected: %s",
+		prefix, incident.Count, class, noun, verb, result, strings.Join(names, ", "))
+	return Event{incident.First.Start().UTC(), (incident.Last + 1).Start().UTC(),
+		Condition{Text: text, IsProblem: incident.Kind != stats.MissFloorUnknown}}
+}
+
 // conditionObserver remembers what it needs to observe changes.
 type conditionObserver struct {
 	terms       map[uint32]uint64
@@ -94,7 +126,11 @@ type conditionObserver struct {
 }
 
 func (o *conditionObserver) addCondition(isProblem bool, format string, arguments ...any) {
-	o.conditions = append(o.conditions, Condition{fmt.Sprintf(format, arguments...), isProblem})
+	o.conditions = append(o.conditions, Condition{Text: fmt.Sprintf(format, arguments...), IsProblem: isProblem})
+}
+
+func (o *conditionObserver) addChange(format string, arguments ...any) {
+	o.conditions = append(o.conditions, Condition{Text: fmt.Sprintf(format, arguments...), IsChange: true})
 }
 
 // listConditions asks no other guard, so that an idle cluster has no traffic for it.
@@ -122,8 +158,10 @@ func (o *conditionObserver) listConditions(node *guard.Node) []Condition {
 		if model.GetShortfallRPS() > 0 {
 			o.addCondition(true, "model %q has a shortfall", model.Name)
 		}
-		if model.LiveWorkers < o.liveWorkers[model.ID] {
-			o.addCondition(false, "model %q loses live workers", model.Name)
+		if previous, found := o.liveWorkers[model.ID]; model.LiveWorkers < previous {
+			o.addChange("model %q lost live workers", model.Name)
+		} else if found && model.LiveWorkers > previous {
+			o.addChange("model %q gained live workers", model.Name)
 		}
 		o.liveWorkers[model.ID] = model.LiveWorkers
 	}
@@ -144,17 +182,25 @@ func (o *conditionObserver) observeGroup(
 		return
 	}
 	if previous := o.terms[number]; previous != 0 && status.Term > previous {
-		o.addCondition(false, "%s: %s became the leader", name, getMemberName(current, status.Leader))
+		o.addChange("%s: %s became the leader", name, getMemberName(current, status.Leader))
 	}
 	o.terms[number] = status.Term
 	for _, replica := range status.Replicas {
 		if replica.State == replication.StateDown || replica.State == replication.StateRecovering {
-			o.addCondition(true, "guard %s is %s", getMemberName(current, replica.ID), replica.State)
+			o.addCondition(true, "guard %q is %s", getMemberName(current, replica.ID), replica.State)
 		}
 	}
 	if shard := getShard(current, number); shard != nil && status.Applied+maxObservedLag >= status.Commit {
+		hasLostAllLearners := node.HasLostAllLearners(shard.ID)
+		if node.IsLeading(shard.ID) {
+			for _, link := range node.ListLearners(shard.ID) {
+				if !link.IsConnected {
+					o.addCondition(false, "learner %q is down", link.Address)
+				}
+			}
+		}
 		node.ReadShardStats(shard.ID, func(counts *stats.Collector, _ *ledger.Ledger) {
-			if counts.LearnerFallback {
+			if counts.LearnerFallback || hasLostAllLearners {
 				o.addCondition(false, "%s: the learner is in fallback", name)
 			}
 			o.shardCount++

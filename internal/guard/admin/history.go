@@ -21,9 +21,11 @@ const (
 	historyPath = "/v1/history"
 	// conditionInterval is the time between two observations of the conditions, and sampleInterval of the counts.
 	conditionInterval = time.Second
-	sampleInterval    = 10 * time.Second
-	// maxMissedTenants is the count of names that an interval has for each shard.
-	maxMissedTenants = 3
+	sampleInterval    = stats.SliceWindowCount * time.Second
+	// maxSampleLag is how far the samples of a current replica may be behind those of another.
+	maxSampleLag = 20 * time.Second
+	// maxMissedTenants is the count of tenants that the event of an incident names.
+	maxMissedTenants = 5
 )
 
 // historySteps has the length of an interval for each value of the query parameter range.
@@ -35,7 +37,9 @@ var historySteps = map[string]time.Duration{
 // History is the body of GET /v1/history?range=1h|24h&tenant=NAME. Each guard keeps it in memory, and the answer
 // combines those that are reachable. Bills and reports come from the audit log.
 type History struct {
-	StepSeconds int64 `json:"step_seconds"`
+	// Time is the answering guard's, which also advances without a majority.
+	Time        time.Time `json:"time"`
+	StepSeconds int64     `json:"step_seconds"`
 	// Shards omits each shard of which no replica answered.
 	Shards []ShardHistory `json:"shards"`
 	// Events are the newest first, and complete from EventsSince on.
@@ -43,11 +47,15 @@ type History struct {
 	EventsSince time.Time `json:"events_since"`
 }
 
-// ShardHistory is one replica's intervals, the oldest first. It omits those in which the replica applied no entry.
+// ShardHistory is one replica's intervals, the oldest first.
 type ShardHistory struct {
 	ID        int               `json:"id"`
 	Intervals []HistoryInterval `json:"intervals"`
-	// SampledAt is the cluster time of the last entry that the intervals count.
+	// Incidents are complete from IncidentsSince on, which a guard of 0.4.0 omits.
+	// Only the answer to another guard has them; any other has them in History.Events.
+	Incidents      []stats.Incident `json:"incidents,omitempty"`
+	IncidentsSince time.Time        `json:"incidents_since"`
+	// SampledAt is the cluster time of the replica at its last sample.
 	SampledAt time.Time `json:"sampled_at"`
 	// SampleCount is the count of the replica's samples since its start.
 	SampleCount int `json:"sample_count"`
@@ -61,14 +69,14 @@ type HistoryInterval struct {
 	// Tenant is null if the counts of the query's tenant are unknown.
 	Tenant *stats.TenantCounts `json:"tenant"`
 	// Latency holds the leading bucket counts of completed requests, by class.
-	Latency       map[string][]uint64 `json:"latency"`
-	MissedTenants []string            `json:"missed_tenants,omitempty"`
-	Incomplete    bool                `json:"incomplete,omitzero"`
+	Latency    map[string][]uint64 `json:"latency"`
+	Incomplete bool                `json:"incomplete,omitzero"`
 }
 
 // shardRecord is the history of one local replica.
 type shardRecord struct {
 	byRange     map[string]*stats.History
+	incidents   stats.IncidentLog
 	sampledAt   protocol.Time
 	sampleCount int
 }
@@ -128,25 +136,29 @@ func (h *historyRecorder) sampleShard(node *guard.Node, current *catalog.Catalog
 	}
 	record.sampledAt = sampledAt
 	record.sampleCount++
+	record.incidents.AddSample(sample)
 	for _, history := range record.byRange {
 		history.AddSample(sample)
 	}
 }
 
 // buildHistory returns this guard's own history. tenant may be nil.
-func (h *historyRecorder) buildHistory(current *catalog.Catalog, rangeName string, tenant *catalog.Tenant) *History {
+func (h *historyRecorder) buildHistory(now protocol.Time, rangeName string, tenant *catalog.Tenant) *History {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	step := historySteps[rangeName]
-	start := current.Time.Add(-stats.IntervalCount * step)
-	history := &History{StepSeconds: int64(step.Seconds())}
-	history.Events, history.EventsSince = h.events.listEvents(start.UTC(), current.Time.UTC())
+	start := now.Add(-stats.IntervalCount * step)
+	history := &History{Time: now.UTC(), StepSeconds: int64(step.Seconds())}
+	history.Events, history.EventsSince = h.events.listEvents(start.UTC(), now.UTC())
 	for id, record := range h.shards {
 		shard := ShardHistory{ID: int(id), SampledAt: record.sampledAt.UTC(), SampleCount: record.sampleCount,
-			Intervals: []HistoryInterval{}}
+			Intervals: []HistoryInterval{}, IncidentsSince: record.incidents.Since.Start().UTC(),
+			Incidents: record.incidents.ListIncidents(start.Window(), maxMissedTenants)}
 		for index := range record.byRange[rangeName].Intervals {
 			if interval := &record.byRange[rangeName].Intervals[index]; interval.Start >= start {
-				shard.Intervals = append(shard.Intervals, convertInterval(current, interval, tenant))
+				converted := convertInterval(interval, tenant)
+				converted.Incomplete = record.incidents.HasGap(interval.Windows.First, interval.Windows.Last)
+				shard.Intervals = append(shard.Intervals, converted)
 			}
 		}
 		history.Shards = append(history.Shards, shard)
@@ -154,9 +166,9 @@ func (h *historyRecorder) buildHistory(current *catalog.Catalog, rangeName strin
 	return history
 }
 
-func convertInterval(current *catalog.Catalog, interval *stats.Interval, tenant *catalog.Tenant) HistoryInterval {
-	converted := HistoryInterval{Start: int64(interval.Start.Window()), Seconds: interval.Duration.Seconds(),
-		Total: interval.Total, Incomplete: interval.IsIncomplete, Latency: map[string][]uint64{}}
+func convertInterval(interval *stats.Interval, tenant *catalog.Tenant) HistoryInterval {
+	converted := HistoryInterval{Start: int64(interval.Start.Window()), Seconds: interval.GetDuration().Seconds(),
+		Total: interval.Total, Latency: map[string][]uint64{}}
 	if tenant != nil {
 		if counts, isKept := interval.Tenants[tenant.ID]; isKept || !interval.IsTruncated {
 			converted.Tenant = &counts
@@ -169,11 +181,6 @@ func convertInterval(current *catalog.Catalog, interval *stats.Interval, tenant 
 		}
 		converted.Latency[protocol.Class(class).String()] = append([]uint64{}, buckets...)
 	}
-	for _, id := range interval.ListMissedTenants() {
-		if missed := current.GetTenant(id); missed != nil && len(converted.MissedTenants) < maxMissedTenants {
-			converted.MissedTenants = append(converted.MissedTenants, missed.Name)
-		}
-	}
 	return converted
 }
 
@@ -183,7 +190,8 @@ func (s *server) getHistory(ctx context.Context, r *request) (any, error) {
 	if historySteps[query.Get("range")] == 0 {
 		return nil, &Error{http.StatusBadRequest, "the query parameter range must be 1h or 24h"}
 	}
-	histories := []*History{s.history.buildHistory(current, query.Get("range"), current.FindTenant(query.Get("tenant")))}
+	tenant := current.FindTenant(query.Get("tenant"))
+	histories := []*History{s.history.buildHistory(s.node.Now(), query.Get("range"), tenant)}
 	if r.Header.Get(forwardedHeader) != "" {
 		return histories[0], nil
 	}
@@ -203,13 +211,14 @@ func (s *server) getHistory(ctx context.Context, r *request) (any, error) {
 		}
 	}
 	calls.Wait()
-	return mergeHistories(histories), nil
+	return mergeHistories(current, histories), nil
 }
 
 // mergeHistories takes each shard from one replica, since the replicas' samples end at different entries: the one
 // with the most samples among those that are current.
-func mergeHistories(histories []*History) *History {
+func mergeHistories(current *catalog.Catalog, histories []*History) *History {
 	merged := &History{
+		Time:        histories[0].Time,
 		StepSeconds: histories[0].StepSeconds,
 		Shards:      []ShardHistory{},
 		EventsSince: histories[0].EventsSince,
@@ -224,17 +233,35 @@ func mergeHistories(histories []*History) *History {
 			replicas[shard.ID] = append(replicas[shard.ID], shard)
 		}
 	}
+	var incidents []stats.Incident
 	for _, id := range slices.Sorted(maps.Keys(replicas)) {
-		newest := slices.MaxFunc(replicas[id], func(a, b ShardHistory) int { return a.SampledAt.Compare(b.SampledAt) })
-		current := slices.DeleteFunc(replicas[id], func(shard ShardHistory) bool {
-			return newest.SampledAt.Sub(shard.SampledAt) > 2*sampleInterval
-		})
-		merged.Shards = append(merged.Shards,
-			slices.MaxFunc(current, func(a, b ShardHistory) int { return cmp.Compare(a.SampleCount, b.SampleCount) }))
+		shard := selectReplica(replicas[id])
+		if since := cmp.Or(shard.IncidentsSince, merged.Time); since.After(merged.EventsSince) {
+			merged.EventsSince = since
+		}
+		incidents, shard.Incidents = append(incidents, shard.Incidents...), nil
+		merged.Shards = append(merged.Shards, shard)
 	}
 	merged.Events = mergeEvents(merged.Events)
+	for _, incident := range stats.MergeIncidents(incidents) {
+		merged.Events = append(merged.Events, describeIncident(current, &incident))
+	}
+	slices.SortStableFunc(merged.Events, func(a, b Event) int { return b.Start.Compare(a.Start) })
 	if len(merged.Events) > maxEvents {
 		merged.EventsSince, merged.Events = merged.Events[maxEvents-1].Start, merged.Events[:maxEvents]
 	}
 	return merged
+}
+
+func selectReplica(replicas []ShardHistory) ShardHistory {
+	newest := slices.MaxFunc(replicas, func(a, b ShardHistory) int { return a.SampledAt.Compare(b.SampledAt) })
+	replicas = slices.DeleteFunc(replicas, func(shard ShardHistory) bool {
+		return newest.SampledAt.Sub(shard.SampledAt) > maxSampleLag
+	})
+	return slices.MinFunc(replicas, func(a, b ShardHistory) int {
+		return cmp.Or(
+			compareFlags(!a.IncidentsSince.IsZero(), !b.IncidentsSince.IsZero()),
+			cmp.Compare(b.SampleCount, a.SampleCount),
+		)
+	})
 }

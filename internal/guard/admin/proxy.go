@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/subtle"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"strings"
 	"time"
@@ -26,20 +27,25 @@ func (c *Client) NewDashboardProxy() http.Handler {
 				writeResponse(writer, nil, err)
 				return
 			}
-			ctx, cancel := context.WithTimeout(r.Context(), proxyTimeout)
-			defer cancel()
 			client := &Client{
 				caller: c.anonymous,
 				urls:   c.urls,
 				token:  strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "),
 			}
+			// Without the certificate, a guard waits operationTimeout for a majority before it gives the reason.
+			timeout := forwardTimeout
 			if subtle.ConstantTimeCompare([]byte(client.token), []byte(c.token)) == 1 {
-				client.caller = c.caller
+				client.caller, timeout = c.caller, proxyTimeout
 			}
-			client.preferred.Store(c.preferred.Load())
+			ctx, cancel := context.WithTimeout(r.Context(), timeout)
+			defer cancel()
+			preferred := c.preferred.Load()
+			client.preferred.Store(preferred)
 			result, err := query(ctx, client, r)
-			c.preferred.Store(client.preferred.Load())
-			if err != nil && !isPermanent(err) {
+			c.preferred.CompareAndSwap(preferred, client.preferred.Load())
+			if answer, isAnswer := errors.AsType[*Error](err); isAnswer {
+				err = answer
+			} else if err != nil && !isPermanent(err) {
 				err = newRetryError("%v", err)
 			}
 			writeResponse(writer, result, err)

@@ -103,8 +103,8 @@ func buildStatus(
 	addMemoryProblems(status.Contracts, current, reports[protocol.ControlGroup])
 	addRoundTripProblems(status.Contracts, reports[protocol.ControlGroup])
 	status.Restore = newRestoreStatus(current.Restore)
-	status.ClusterProblems = slices.Concat(listStalledGroups(current, reports), listProblems(status),
-		listDiskProblems(current, reports[protocol.ControlGroup]))
+	status.ClusterProblems = append([]string{}, slices.Concat(listStalledGroups(current, reports), listProblems(status),
+		listDiskProblems(current, reports[protocol.ControlGroup]))...)
 	status.ClusterProblems = appendStoreProblem(status.ClusterProblems, current, reports[protocol.ControlGroup])
 	status.ClusterProblems = append(status.ClusterProblems, addDecisionCapacity(status.Shards, current, getCapacity)...)
 	status.ZoneReport = buildZoneReport(current, reports, false)

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 const (
@@ -87,7 +89,7 @@ func selectPage(status *Status, query url.Values) (*Status, error) {
 	if compare == nil {
 		return nil, &Error{http.StatusBadRequest, "the query parameter order must be problems, offered or name"}
 	}
-	matches := findRows(status, strings.ToLower(strings.TrimSpace(query.Get("search"))))
+	matches := findRows(status, normalizeName(strings.TrimSpace(query.Get("search"))))
 	slices.SortStableFunc(matches, compare)
 	page := &StatusPage{Index: min(index, max(len(matches)-1, 0)/pageSize), Size: pageSize, MatchCount: len(matches),
 		TenantCount: len(status.Tenants), Selected: findRow(status, query.Get("tenant"), query.Get("model"))}
@@ -105,17 +107,20 @@ func selectPage(status *Status, query url.Values) (*Status, error) {
 	return &paged, nil
 }
 
-// findRows returns the contracts that contain search, which is in lower case, and unless it is empty the other tenants.
+// normalizeName returns the same text for names that differ only in case or in the encoding of accents.
+func normalizeName(name string) string { return norm.NFC.String(strings.ToLower(name)) }
+
+// findRows returns the contracts that contain search, which is normalized, and unless it is empty the other tenants.
 func findRows(status *Status, search string) (rows []*ContractStatus) {
 	hasRow := map[string]bool{}
 	for index := range status.Contracts {
 		contract := &status.Contracts[index]
-		if search == "" || strings.Contains(strings.ToLower(contract.Tenant+" "+contract.Model), search) {
+		if search == "" || strings.Contains(normalizeName(contract.Tenant+" "+contract.Model), search) {
 			rows, hasRow[contract.Tenant] = append(rows, contract), true
 		}
 	}
 	for _, tenant := range status.Tenants {
-		if search != "" && !hasRow[tenant] && strings.Contains(strings.ToLower(tenant), search) {
+		if search != "" && !hasRow[tenant] && strings.Contains(normalizeName(tenant), search) {
 			rows = append(rows, &ContractStatus{Tenant: tenant, State: contractBestEffort})
 		}
 	}

@@ -27,13 +27,6 @@ func (h *Histogram) merge(other *Histogram) {
 	h.Sum += other.Sum
 }
 
-func (h *Histogram) subtract(other *Histogram) {
-	for bucket, count := range other.Buckets {
-		h.Buckets[bucket] -= count
-	}
-	h.Sum -= other.Sum
-}
-
 // GetUpperBound returns the latency below which a bucket's values lie.
 func GetUpperBound(bucket int) time.Duration {
 	return time.Duration((5+bucket%4)<<(bucket/4)-4) * histogramUnit

@@ -64,8 +64,8 @@ type ContractTotals struct {
 
 // account is the counts of the ledger's account with the same index.
 type account struct {
-	// sampledTotals are the settled totals at the last TakeSample.
-	totals, sampledTotals ContractTotals
+	index  uint32
+	totals ContractTotals
 	// windows holds window w at index w % WindowCount, or nil. Most contracts of a large catalog have few.
 	windows [WindowCount]*Window
 	// latestEnded has the conforming tickets of latestEndedWindow, the last window in which any ended.
@@ -91,6 +91,22 @@ type latencyWindow struct {
 	Histogram
 }
 
+// refusalWindow counts the refused and shed requests that arrived in one window.
+type refusalWindow struct {
+	window protocol.Window
+	count  uint64
+}
+
+func (c *Collector) addRefusals(window protocol.Window, count uint64) {
+	recent := &c.refusals[uint64(window)%WindowCount]
+	if recent.window < window {
+		*recent = refusalWindow{window: window}
+	}
+	if recent.window == window {
+		recent.count += count
+	}
+}
+
 // Collector counts the records that one replica applies. It needs Reset before any other call.
 type Collector struct {
 	Totals
@@ -114,14 +130,16 @@ type Collector struct {
 	// lateStreams are the open tickets that a gateway has listed in protocol.Counts.LateStreams.
 	lateStreams map[protocol.DecisionID]bool
 	rates       rateMeter
-	pending     pendingSample
+	sampler     sampler
+	refusals    [WindowCount]refusalWindow
 }
 
 // Reset starts counting for a new or restored ledger.
 func (c *Collector) Reset(state *ledger.Ledger) {
 	c.accounts = nil
 	c.rates = rateMeter{}
-	c.resetPending(state.Time)
+	c.sampler = sampler{slices: map[protocol.Window]*timeSlice{}, next: state.Time.Window()}
+	c.refusals = [WindowCount]refusalWindow{}
 	c.lateStreams = map[protocol.DecisionID]bool{}
 	c.plans = planHistory{}
 	c.plans.setPlans(state)
@@ -157,7 +175,7 @@ func (c *Collector) Apply(state *ledger.Ledger, next record.Record) error {
 	case *record.Gateway:
 		c.gateway = next.Incarnation
 		c.rates.advanceTo(state.Time)
-		c.pending.start = cmp.Or(c.pending.start, state.Time) // An empty ledger has no time.
+		c.sampler.next = cmp.Or(c.sampler.next, state.Time.Window()) // An empty ledger has no time.
 		c.coverage.ObserveGateway(next.Incarnation, state.Time.Window())
 	case *record.Counts:
 		c.addGatewayCounts(state, &next.Counts)
@@ -191,7 +209,7 @@ func (c *Collector) getOrCreateAccount(index uint32) *account {
 		c.accounts = append(c.accounts, make([]*account, missingCount)...)
 	}
 	if c.accounts[index] == nil {
-		c.accounts[index] = new(account)
+		c.accounts[index] = &account{index: index}
 	}
 	return c.accounts[index]
 }
@@ -243,6 +261,8 @@ func (c *Collector) addOffered(
 		totals.FloorMissed += uint64(missedChange)
 		totals.FloorUnknown += uint64(unknownChange)
 	}
+	c.addMisses(state, missKey{w.Window, owner.index, MissFloor}, uint64(missedChange))
+	c.addMisses(state, missKey{w.Window, owner.index, MissFloorUnknown}, uint64(unknownChange))
 }
 
 // getFirstOpenWindow returns the first window in which state may still admit a request.
@@ -281,11 +301,12 @@ func (c *Collector) countDecision(state *ledger.Ledger, decision *record.Decisio
 		c.selectCounts(state, decision.Attempt.Model).Admitted[decision.Class]++
 	} else {
 		c.selectCounts(state, decision.Attempt.Model).Refused[decision.Cause]++
+		c.addRefusals(decision.Attempt.Arrival.Window(), 1)
 	}
 	attempt := &decision.Attempt
 	index, found := state.FindAccount(attempt.Tenant, attempt.Model)
-	if found {
-		c.selectPending(state, index).addDecision(decision)
+	if slice := c.selectSlice(state, attempt.Arrival.Window()); found && slice != nil {
+		slice.addDecision(index, decision)
 	}
 	if !found || decision.Cause == protocol.CodeRequestIDConflict || decision.Cause == protocol.CodeRequestIDExpired {
 		return
@@ -327,8 +348,11 @@ func (c *Collector) countOutcome(state *ledger.Ledger, ticket *ledger.Ticket, ou
 			*recent = latencyWindow{window: now}
 		}
 		recent.add(latency)
+		if slice := c.selectSlice(state, now); slice != nil {
+			slice.latency[ticket.Class].add(latency)
+		}
 	} else {
-		c.selectPending(state, ticket.Account).Failed++
+		c.addTenantCounts(state, ticket.Arrival.Window(), state.GetAccounts()[ticket.Account].Tenant, TenantCounts{Failed: 1})
 	}
 	if ticket.Class != protocol.Assured {
 		return
@@ -354,6 +378,7 @@ func (c *Collector) countOutcome(state *ledger.Ledger, ticket *ledger.Ticket, ou
 	added := ContractTotals{Conforming: 1}
 	if outcome.GetTimeliness(latency, contract.Deadline).IsMiss() {
 		added.DeadlineMissed = 1
+		c.addMisses(state, missKey{ticket.Arrival.Window(), ticket.Account, MissDeadline}, 1)
 	}
 	counts.Conforming++
 	counts.DeadlineMissed += added.DeadlineMissed
@@ -376,9 +401,8 @@ func (c *Collector) addGatewayCounts(state *ledger.Ledger, counts *protocol.Coun
 	}
 	for _, shed := range counts.Shed {
 		c.selectCounts(state, shed.Model).Shed[min(int(shed.Cause), codeCount-1)] += uint64(shed.Count)
-		if state.Time >= c.StartTime {
-			c.pending.shed[shed.Tenant] += uint64(shed.Count)
-		}
+		c.addRefusals(shed.Window, uint64(shed.Count))
+		c.addTenantCounts(state, shed.Window, shed.Tenant, TenantCounts{Refused: uint64(shed.Count)})
 		if shed.Model != 0 {
 			c.countShed(state, &shed, shed.Model)
 			continue
@@ -404,6 +428,7 @@ func (c *Collector) countLateResponses(state *ledger.Ledger, late *protocol.Late
 		counts.HasUnconfirmed = true
 	} else if late.Conforming {
 		counts.DeadlineMissed += uint64(late.Count)
+		c.addMisses(state, missKey{late.Window, index, MissDeadline}, uint64(late.Count))
 		c.addTotals(state, owner, ContractTotals{DeadlineMissed: uint64(late.Count)})
 	}
 }

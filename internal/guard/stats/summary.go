@@ -159,6 +159,17 @@ func (c *Collector) GetMinuteLatency(now protocol.Window) *Histogram {
 	return sum
 }
 
+// ListRefusals returns the count of refused and shed requests that arrived in each window from first to last.
+func (c *Collector) ListRefusals(first, last protocol.Window) []uint64 {
+	counts := make([]uint64, last-first+1)
+	for _, recent := range &c.refusals {
+		if first <= recent.window && recent.window <= last {
+			counts[recent.window-first] = recent.count
+		}
+	}
+	return counts
+}
+
 func (a *account) getSettledTotals(state *ledger.Ledger) ContractTotals {
 	totals, firstOpen := a.totals, getFirstOpenWindow(state)
 	for _, counts := range a.windows {

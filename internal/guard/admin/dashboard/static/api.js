@@ -21,16 +21,17 @@
  *   last_minute: Counts | null, incomplete: boolean, worker_states: Record<string, number>,
  *   gateway_states: Record<string, number>}} Page
  */
-/** @typedef {Record<"assured" | "best_effort" | "refused" | "failed" | "floor_missed" | "deadline_missed", number>} TenantCounts */
+/** @typedef {Record<"assured" | "best_effort" | "refused" | "failed" | "floor_missed" | "floor_unknown" | "deadline_missed", number>} TenantCounts */
 /**
  * @typedef {{start: number, seconds: number, total: TenantCounts, tenant: TenantCounts | null,
- *   latency: Record<string, number[]>, missed_tenants?: string[], incomplete?: boolean}} Interval
+ *   latency: Record<string, number[]>, incomplete?: boolean}} Interval
  */
-/** @typedef {{start: string, end: string, text: string, problem: boolean}} ClusterEvent */
-/** @typedef {{step_seconds: number, shards: {intervals: Interval[]}[], events: ClusterEvent[], events_since: string}} Past */
+/** @typedef {{start: string, end: string, text: string, problem: boolean, change?: boolean}} ClusterEvent */
+/** @typedef {{time?: string, step_seconds: number, shards: {intervals: Interval[]}[], events: ClusterEvent[], events_since: string}} Past */
 /**
  * @typedef {{id: number, leader: string, time: string, totals: Record<string, number>, overrides: Record<string, number>,
  *   latency: Record<string, number[]>, minute_latency: number[], gaps: [number, number][],
+ *   refused?: number[], refused_from?: number,
  *   contracts: {tenant: string, model: string, windows: number[][]}[]}} ShardActivity
  */
 /** @typedef {{first_window: number, last_window: number, latency_bounds_ms: number[], shards: ShardActivity[]}} Activity */

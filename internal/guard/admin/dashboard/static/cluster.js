@@ -93,12 +93,14 @@ export function renderTiles(status, history) {
 export function renderClusterCharts(status, history) {
   const { traffic } = history;
   const end = Math.max(...traffic.map((sample) => sample.time));
-  const requests = listSeries(traffic, [
-    ["Assured", "blue", "totals/assured"],
-    ["Best-effort", "green", "totals/best_effort"],
-    ["Refused", "amber", "totals/refused"],
-    ["Failed", "red", "totals/failed"],
-  ]);
+  const requests = [
+    ...listSeries(traffic, [
+      ["Assured", "blue", "totals/assured"],
+      ["Best-effort", "green", "totals/best_effort"],
+    ]),
+    { label: "Refused", color: "amber", points: history.listRefusals(status.shards.length) },
+    ...listSeries(traffic, [["Failed", "red", "totals/failed"]]),
+  ];
   renderChart("traffic-chart", requests, end);
   const latency = listSeries(traffic, [
     ["p50", "teal", "p50"],

@@ -149,7 +149,11 @@ export class ContractView {
       this.#pageIndex = Math.max(index, 0);
       onChange();
     };
-    for (const id of ["search", "order"]) getElement(id).addEventListener("input", () => showPage(0));
+    getElement("search").addEventListener("input", () => {
+      this.#selectedKey = "";
+      showPage(0);
+    });
+    getElement("order").addEventListener("input", () => showPage(0));
     getElement("previous").addEventListener("click", () => showPage(this.#pageIndex - 1));
     getElement("next").addEventListener("click", () => showPage(this.#pageIndex + 1));
     // A poll may put another contract in the row while it is pressed. Scrolling ends without a pointerup.

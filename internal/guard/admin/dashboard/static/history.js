@@ -73,6 +73,11 @@ function mergeRows(first, second) {
   });
 }
 
+/** @param {ShardActivity} shard @param {number} window */
+function hasGap(shard, window) {
+  return shard.gaps.some(([first, last]) => first <= window && window <= last);
+}
+
 /** The last HISTORY_SECONDS. The cluster's series accumulate from the polls; a contract's are those of the latest. */
 export class History {
   /** The newest complete window. */
@@ -156,6 +161,17 @@ export class History {
     return values;
   }
 
+  /** @param {number} shardCount @returns {Point[]} the refusals of all shards, by their window of arrival. */
+  listRefusals(shardCount) {
+    return Array.from({ length: HISTORY_SECONDS }, (_, index) => {
+      const window = this.lastWindow - HISTORY_SECONDS + 1 + index;
+      const counts = this.#shards.map((shard) =>
+        hasGap(shard, window) ? Number.NaN : (shard.refused?.[window - (shard.refused_from ?? 0)] ?? Number.NaN),
+      );
+      return [window, counts.length < shardCount ? Number.NaN : sumValues(counts)];
+    });
+  }
+
   /** @param {Contract} contract @returns {(field: typeof FIELDS[number], seconds?: number) => Point[]} */
   getContractSeries(contract) {
     const shard = this.#tenants.includes(contract.tenant)
@@ -173,7 +189,7 @@ export class History {
     const emptyRow = [0, 0, 0, 0, 0, 0, 0, getFloor(contract), Number.NaN, 0, 0, 0, 0, 0, 0, 0];
     /** @param {number} window @param {typeof FIELDS[number]} field */
     const getValue = (window, field) => {
-      const isGap = !shard || shard.gaps.some(([first, last]) => first <= window && window <= last);
+      const isGap = !shard || hasGap(shard, window);
       const row = rows.get(window) ?? (isGap ? [] : emptyRow);
       const isUnknown = field === "offered" && (isGap || row[FIELDS.indexOf("isInexact")]);
       return isUnknown ? Number.NaN : (row[FIELDS.indexOf(field)] ?? Number.NaN);

@@ -10,7 +10,7 @@ import { renderPast } from "./past.js";
 /** @import {Past, Status} from "./api.js" */
 
 const POLL_INTERVAL_MS = 1000;
-/** The guards sample their counts every 10 s. */
+/** The guards sample their counts every 5 s. */
 const PAST_INTERVAL_MS = 5000;
 const TOKEN_KEY = "floorguard-token";
 

@@ -6,10 +6,7 @@ import { computeQuantile, sumValues } from "./history.js";
 
 /** @import {ClusterEvent, Interval, Past, TenantCounts} from "./api.js" */
 /** @import {Point} from "./history.js" */
-/** @typedef {{start: number, end: number, text: string, problem: boolean}} Row */
 
-/** The part of assured requests that P7 allows to be late. */
-const MAX_LATE_RATIO = 0.001;
 const MAX_EVENT_ROWS = 100;
 
 /** @param {Past} past @returns {[start: number, intervals: Interval[]][]} the shards' intervals, the oldest first. */
@@ -22,58 +19,33 @@ function groupIntervals(past) {
   return [...byStart].sort(([a], [b]) => a - b);
 }
 
-/** @param {Past} past @returns {Row[]} one row for each run of intervals with missed floors or too many late requests. */
-function listMisses(past) {
-  /** @type {{start: number, end: number, missed: number, late: number, tenants: Set<string>, isIncomplete: boolean}[]} */
-  const runs = [];
-  for (const [start, intervals] of groupIntervals(past)) {
-    const sum = (/** @type {keyof TenantCounts} */ field) => sumValues(intervals.map(({ total }) => total[field]));
-    if (sum("floor_missed") === 0 && sum("deadline_missed") <= MAX_LATE_RATIO * sum("assured")) continue;
-    let run = runs.at(-1);
-    if (run?.end !== start) {
-      run = { start, end: start, missed: 0, late: 0, tenants: new Set(), isIncomplete: false };
-      runs.push(run);
-    }
-    run.end = start + past.step_seconds;
-    run.missed += sum("floor_missed");
-    run.late += sum("deadline_missed");
-    run.isIncomplete ||= intervals.some((interval) => interval.incomplete);
-    for (const name of intervals.flatMap((interval) => interval.missed_tenants ?? [])) run.tenants.add(name);
-  }
-  return runs.map(({ start, end, missed, late, tenants, isIncomplete }) => ({
-    start,
-    end,
-    problem: true,
-    text: `${isIncomplete ? "At least " : ""}${formatNumber(missed)} in-floor requests were not admitted, and ${formatNumber(late)} were late or failed; most affected: ${[...tenants].slice(0, 5).join(", ")}`,
-  }));
-}
-
-/** @param {ClusterEvent} event @returns {Row} */
-function convertEvent({ start, end, text, problem }) {
-  return { start: Date.parse(start) / 1000, end: Date.parse(end) / 1000, text, problem };
-}
-
 /** @param {number} seconds */
 function formatDuration(seconds) {
   if (seconds >= 7200) return `${formatNumber(seconds / 3600)} h`;
   return seconds < 120 ? `${formatNumber(Math.max(seconds, 1))} s` : `${formatNumber(seconds / 60)} min`;
 }
 
+/** @param {ClusterEvent} event @param {string} now is an RFC 3339 time in UTC. */
+function listEventCells({ start, end, text, problem, change }, now) {
+  const date = start.slice(0, 10) === now.slice(0, 10) ? "" : `${start.slice(5, 10)} `;
+  return [
+    date + formatTime(Date.parse(start) / 1000),
+    change ? "" : formatDuration((Date.parse(end) - Date.parse(start)) / 1000),
+    createHtml("span", { class: problem ? "alarm" : "" }, text),
+  ];
+}
+
 /** @param {Past | undefined} past @param {number} now */
 function renderEvents(past, now) {
-  const rows = past ? [...listMisses(past), ...past.events.map(convertEvent)] : [];
-  rows.sort((a, b) => b.start - a.start);
+  const rows = past?.events ?? [];
   const since = past ? `in the last ${formatDuration(now - Date.parse(past.events_since) / 1000)}` : "";
-  const problemCount = rows.filter(({ problem }) => problem).length;
-  const summary = `${formatNumber(problemCount)} ${problemCount === 1 ? "problem" : "problems"} ${since}`;
+  const problems = rows.filter(({ problem }) => problem);
+  const problemCount = problems.length;
+  // The list may have some events from before the time from which it is complete.
+  const start = Math.min(Date.parse(past?.events_since ?? ""), ...problems.map(({ end }) => Date.parse(end))) / 1000;
+  const summary = `${formatNumber(problemCount)} ${problemCount === 1 ? "problem" : "problems"} in the last ${formatDuration(now - start)}`;
   updateElement("recent", problemCount ? createBadge(summary, "amber") : "");
-  const cells = rows
-    .slice(0, MAX_EVENT_ROWS)
-    .map(({ start, end, text, problem }) => [
-      formatTime(start),
-      formatDuration(Math.min(end, now) - start),
-      createHtml("span", { class: problem ? "alarm" : "" }, text),
-    ]);
+  const cells = rows.slice(0, MAX_EVENT_ROWS).map((row) => listEventCells(row, new Date(now * 1000).toISOString()));
   const note = !past
     ? "Unknown: no guard gave its history."
     : rows.length > MAX_EVENT_ROWS
@@ -86,8 +58,10 @@ function renderEvents(past, now) {
   );
 }
 
-/** @param {Past | undefined} past @param {number} now @param {number} shardCount @param {number[]} latencyBounds */
-export function renderPast(past, now, shardCount, latencyBounds) {
+/** @param {Past | undefined} past @param {number} statusTime @param {number} shardCount @param {number[]} latencyBounds */
+export function renderPast(past, statusTime, shardCount, latencyBounds) {
+  // The time of a status stops without a majority.
+  const now = Math.max(statusTime, Date.parse(past?.time ?? "") / 1000 || 0);
   renderEvents(past, now);
   const groups = past ? groupIntervals(past) : [];
   const step = past?.step_seconds ?? 1;
@@ -116,6 +90,8 @@ export function renderPast(past, now, shardCount, latencyBounds) {
       getSeries("Floor missed", "red", "floor_missed"),
       getSeries("Late", "violet", "deadline_missed"),
     ];
+    const unknown = getSeries("Floor unknown", "gray", "floor_unknown");
+    if (unknown.points.some(([, rate]) => rate > 0)) series.push(unknown);
     renderChart(id, series, now, step);
   }
   /** @param {string} label @param {string} color @param {number} quantile @param {string[]} classes */
