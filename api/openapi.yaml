@@ -4,7 +4,8 @@ info:
   version: '1'
   description: >-
     The OpenAI- and Anthropic-compatible API that every gateway serves. Inference bodies list only the fields that the gateway
-    reads; the others go to the model server. docs/tenant-api.md explains retries, streams and limits.
+    reads; the others go to the model server, unless the worker answers 400 to one that is unknown or that its server would ignore.
+    docs/tenant-api.md explains retries, streams and limits.
 security:
   - apiKey: []
   - apiKeyHeader: []
@@ -181,7 +182,7 @@ paths:
   /v1/contracts:
     get:
       operationId: listContracts
-      summary: List the caller's contracts in the current window
+      summary: List the caller's contracts that are in force or start later
       responses:
         '200':
           description: OK
@@ -388,7 +389,7 @@ components:
               reserved_tokens_per_second: {type: integer, description: Absent if it is 0}
               token_weights: {type: object, additionalProperties: {type: number}}
               burst: {type: integer, description: In the unit of the floor}
-              max_concurrency: {type: integer}
+              max_concurrency: {type: integer, description: The most open assured requests}
               protected_concurrency: {type: integer, description: Running sequences that are never preempted. Further ones wait or borrow slots}
               min_output_tokens_per_second: {type: integer}
               overflow: {type: string, enum: [spill, reject]}

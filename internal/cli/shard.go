@@ -29,8 +29,9 @@ func newShardAddCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "add",
 		Short: "Add a shard",
-		Long: `Create a shard and wait until it has a leader. New tenants go to the least loaded shard. Existing
-tenants stay on theirs until 'shard move' or 'shard rebalance'.
+		Long: `Create a shard and wait until it has a leader. A new tenant goes to the shard with the lowest sum of
+floors or, without a contract, to the least loaded. Existing tenants stay on theirs
+until 'shard move' or 'shard rebalance'.
 While a shard is still being created, the command finishes that one, unless --replicas differs.`,
 		Example: "  floorguard shard add\n  floorguard shard add --replicas guard-4,guard-5,guard-6",
 	}

@@ -94,7 +94,7 @@ func newWorkerCommand() *cobra.Command {
 		&config.Limits.ResultRetention,
 		"result-retention",
 		config.Limits.ResultRetention,
-		"least time for which results are kept for retries and lookups",
+		"least time for which unfetched results are kept; fetched ones stay while --result-cache-bytes has room",
 	)
 	flags.IntVar(
 		&config.Limits.ResultCacheBytes,
@@ -192,7 +192,7 @@ func addBackendFlags(flags *pflag.FlagSet, config *backend.Config) {
 	flags.DurationVar(&config.PromptTokenTime, "prompt-token-time", config.PromptTokenTime,
 		"backend: extends --probe-timeout and --hang-timeout for each token of a prompt that has no output yet")
 	flags.DurationVar(&config.SaturatedStallTimeout, "saturated-stall-timeout", config.SaturatedStallTimeout,
-		"backend: silence on every slot after which an overdue unary request fails, to free its slot for a probe")
+		"backend: silence on every slot after which a unary request that outlasts its token limit fails, for a probe")
 }
 
 func addSimulatorFlags(flags *pflag.FlagSet, config *simulator.Config) {
