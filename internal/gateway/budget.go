@@ -170,13 +170,18 @@ func (c *charge) countInFloorRequests(requestCount int64) (hasConnection bool) {
 
 // hasInFloorRoom takes the bytes of the tenant, of all tenants and of the request, each with the new ones.
 func (c *charge) hasInFloorRoom(tenantBytes, totalBytes, requestBytes int64) bool {
-	g, limit := c.gateway, c.account.inFloorLimit.Load()
+	g, limit, heldBytes := c.gateway, c.account.inFloorLimit.Load(), tenantBytes-requestBytes
 	if c.isUncertain {
-		tenantBytes += min(uncertainFreeMultiple*requestBytes, limit/2, tenantBytes-requestBytes)
+		tenantBytes += min(uncertainFreeMultiple*requestBytes, limit/2, heldBytes)
 	}
-	return tenantBytes <= limit && (g.memory.hasSharedRoom(tenantBytes, totalBytes) ||
-		g.memory.hasReservedRoom(tenantBytes, totalBytes,
-			float64(c.account.ReservedConnections.Load())/float64(max(g.view.Load().connectionSum, 1))))
+	return tenantBytes <= limit && (g.memory.hasSharedRoom(heldBytes, totalBytes) ||
+		g.memory.hasReservedRoom(tenantBytes, totalBytes, g.view.Load().getReserveShare(c.account)))
+}
+
+// getReserveShare divides half of memoryBudget.reservedBytes equally, and half by the requests that floors keep open.
+func (v *view) getReserveShare(owner *account) float64 {
+	connectionShare := float64(owner.ReservedConnections.Load()) / float64(max(v.connectionSum, 1))
+	return (1/float64(max(v.bounds.CountTenants(), 1)) + connectionShare) / 2
 }
 
 // getOutputPressure returns the tenant's unsent output or, as that of all tenants nears its bound, the threshold from

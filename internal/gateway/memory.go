@@ -20,9 +20,9 @@ const (
 	defaultTenantBytes = 256 << 20
 	// One part in reserveDivisor of the in-floor memory is reserved for each tenant's floors, and the rest is shared.
 	reserveDivisor = 8
-	// A tenant leaves a part of what it holds free in the shared memory, up to a part of all of that. So the tenants
-	// that hold the most are refused first.
-	heldFreeDivisor, sharedFreeDivisor = 4, 8
+	// A tenant leaves heldFreeMultiple times what it already holds free in the shared memory, up to one part in
+	// sharedFreeDivisor of that. So the tenants that hold the most are refused first, and one that holds nothing last.
+	heldFreeMultiple, sharedFreeDivisor = 16, 8
 	// heapLimitFraction keeps the garbage collector from doubling a heap that is full of bodies.
 	heapLimitFraction = 0.9
 )
@@ -60,12 +60,12 @@ func divideMemory(availableBytes int64, config *Config) memoryBudget {
 	return budget
 }
 
-// hasSharedRoom reports whether a tenant may hold tenantBytes of the totalBytes that may be in-floor.
-func (b *memoryBudget) hasSharedRoom(tenantBytes, totalBytes int64) bool {
-	return totalBytes+min(tenantBytes/heldFreeDivisor, b.sharedBytes/sharedFreeDivisor) <= b.sharedBytes
+// hasSharedRoom reports whether a tenant whose other requests hold heldBytes may raise the sum to totalBytes.
+func (b *memoryBudget) hasSharedRoom(heldBytes, totalBytes int64) bool {
+	return totalBytes+min(heldFreeMultiple*heldBytes, b.sharedBytes/sharedFreeDivisor) <= b.sharedBytes
 }
 
-// hasReservedRoom is hasSharedRoom for a tenant with that share of the reserve.
+// hasReservedRoom reports whether a tenant with that share of the reserve may hold tenantBytes of totalBytes.
 func (b *memoryBudget) hasReservedRoom(tenantBytes, totalBytes int64, share float64) bool {
 	return float64(tenantBytes) <= share*float64(b.reservedBytes) && totalBytes <= b.sharedBytes+b.reservedBytes
 }

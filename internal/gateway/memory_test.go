@@ -99,3 +99,29 @@ func TestUncertainBodiesLeaveRoomForSmallerOnes(t *testing.T) {
 		require.True(t, reserveUncertain(20_000))
 	}
 }
+
+func TestTenantsThatFillTheMemoryInTurnLeaveRoomForLargeBodiesOfASmallContract(t *testing.T) {
+	const bodyBytes = 900_000
+	for heavyCount, expectedCount := range map[int]int{6: 5, 40: 1} {
+		g := newTestGateway(2<<30, NewDefaultConfig())
+		accounts := g.addContracts(1000, 500)
+		accounts[0].ReservedConnections.Store(1)
+		for _, heavy := range accounts[1:][:heavyCount] {
+			for g.reserveInFloor(heavy, bodyBytes) {
+				require.LessOrEqual(t, g.inFloorBytes.Load(), int64(1<<30))
+			}
+		}
+		for range expectedCount {
+			require.True(t, g.reserveInFloor(accounts[0], bodyBytes), "heavyCount=%d", heavyCount)
+		}
+	}
+}
+
+func TestHalfOfTheReserveIsDividedEqually(t *testing.T) {
+	g := newTestGateway(2<<30, NewDefaultConfig())
+	owner := g.addContracts(8, 10_000)[0]
+	owner.ReservedConnections.Store(1)
+	g.inFloorBytes.Store(g.memory.sharedBytes)
+	require.True(t, g.reserveInFloor(owner, int(g.memory.reservedBytes/16)-requestOverheadBytes))
+	require.False(t, g.reserveInFloor(owner, 1<<20))
+}

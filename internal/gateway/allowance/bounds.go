@@ -51,6 +51,9 @@ func (b Bounds) getLargest() []Allowance {
 	return b[len(b)-1].largest
 }
 
+// CountTenants returns the count of tenants that have a contract in any plan.
+func (b Bounds) CountTenants() int { return len(b.getLargest()) }
+
 // Changes yields the bounds that differ from those in previous. A tenant without a contract has only zeros.
 func (b Bounds) Changes(previous Bounds) iter.Seq[*Allowance] {
 	return func(yield func(*Allowance) bool) {
