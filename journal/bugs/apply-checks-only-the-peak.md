@@ -7,4 +7,6 @@
   The default `max_concurrency` is that of the contract's tightest period.
   The check of capacity had been quadratic: 20,000 different starts took 14 s in a test, during which no lease was renewed.
 - **Cost.** If the halving would visit over 4 million contracts, `apply` refuses and names the remedy.
+  With 50,000 contracts of one model, the checks of a change took 31 ms instead of 62, and 260 ms if all start and end in different seconds (`BenchmarkChecksAtTheContractLimit`, 3 busy cores).
+  A full `status` names stored contracts that would now be refused, which adds 10 ms and 80 ms there.
 - **Test.** `TestScheduleIsAcceptedExactlyIfEachPeriodIs`, `TestLargerContractOfAnotherPeriodDisablesNoCheck`, `TestZoneSurvivalIsCheckedInEveryPeriod`, `TestDefaultConcurrencyIsThatOfTheTightestPeriod`, `TestTenantLimitsCountOnlySimultaneousFloors`.

@@ -128,6 +128,7 @@ func buildStatus(
 		status.Placements = listPlacements(current, shardReports)
 		status.Workers = listWorkers(current, reports[protocol.ControlGroup], shardReports)
 		status.Warnings = append(status.Warnings, listUnconfirmedCapacity(status.Workers)...)
+		status.Warnings = append(status.Warnings, listRefusableContracts(current)...)
 	}
 	return status
 }
