@@ -37,7 +37,8 @@ func TestResponseThatAPausedGatewayDelaysIsLateOrUnknown(t *testing.T) {
 	t.Cleanup(backend.Close)
 	tenants := writeFile(t, fmt.Sprintf(
 		`tenants: [{name: acme, contracts: [{model: sim, floor_rps: 5, deadline_ms: %d}]}]`, deadline.Milliseconds()))
-	c := startDev(t, t.TempDir(), "--guards", "1", "--gateways", "1", "--workers", "1", "--capacity-rps", "30",
+	// Without a second gateway, every window of the pause would be incomplete for lack of a ready one.
+	c := startDev(t, t.TempDir(), "--guards", "1", "--gateways", "2", "--workers", "1", "--capacity-rps", "30",
 		"--backend", backend.URL, "--model", "sim", "--tenants", tenants)
 	gateway := c.file.FindNode("gateway-1")
 	gatewayPID.Store(int64(gateway.PID))
