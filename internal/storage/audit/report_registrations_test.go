@@ -59,7 +59,7 @@ func TestLongPartitionOfAGatewayThatDiesIsMarked(t *testing.T) {
 	}{
 		{0, []float64{3, 4, 11, 400, 700, 701, 990}, seconds[1:]},
 		{audittest.Start + 700, []float64{3, 4, 11, 400, 700}, seconds[1:8]},
-		{audittest.Start + 10, []float64{3, 4}, seconds[1:5]},
+		{audittest.Start + 10, []float64{3, 4, 11}, seconds[1:5]}, // It counted second 10, so it ran in second 11.
 	} {
 		registration.Windows = protocol.WindowSpan{First: audittest.Start + 3, Last: test.last}
 		history.AppendChange(&catalog.Change{

@@ -9,6 +9,7 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/audit"
 	"github.com/floorguard/floorguard/internal/storage/audit/audittest"
+	"github.com/floorguard/floorguard/internal/storage/audit/coverage"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/record"
 )
@@ -67,6 +68,25 @@ func TestWindowIsIncompleteWhileNoGatewayIsReady(t *testing.T) {
 	for offset := range outageWindowCount {
 		assert.Equal(t, offset >= 20 && offset < 35, rows[offset] != nil && rows[offset].Incomplete, "window %d", offset)
 	}
+}
+
+func TestRestartOfTheOnlyGatewayAndAnEarlyRetirementLeaveGaps(t *testing.T) {
+	tracker, bounds := coverage.NewTracker(), coverage.Range{First: 5, Last: 25}
+	countWindows := func(id protocol.Incarnation, first, last protocol.Window, isFinal bool) {
+		tracker.ObserveGateway(id, last)
+		tracker.AddCounts(id, &protocol.Counts{From: first, Through: last, Final: isFinal})
+	}
+	countWindows(1, 1, 10, true)
+	countWindows(2, 11, 30, false)
+	registrations := []protocol.GatewayRegistration{
+		{Incarnation: 1, Windows: protocol.WindowSpan{First: 1, Last: 10}, IsFinal: true},
+		{Incarnation: 2, Windows: protocol.WindowSpan{First: 11}},
+	}
+	assert.Equal(t, []coverage.Range{{First: 10, Last: 11}}, tracker.ListGaps(bounds, registrations))
+
+	countWindows(3, 1, 20, false)
+	retired := protocol.GatewayRegistration{Incarnation: 3, Windows: protocol.WindowSpan{First: 1, Last: 15}}
+	assert.Equal(t, []coverage.Range{{First: 21, Last: 21}}, tracker.ListGaps(bounds, append(registrations, retired)))
 }
 
 // The control group logs nothing from second 5 to second 40.

@@ -103,23 +103,36 @@ func (c *Tracker) AddCounts(id protocol.Incarnation, counts *protocol.Counts) {
 // AwaitsCounts reports whether a gateway that is cut off may still keep counts of the range.
 func (c *Tracker) AwaitsCounts() bool { return c.activeWindowsAfter < MaxDelayWindows }
 
-// ListGaps returns the parts of bounds, possibly overlapping, that a gateway has reported as uncounted, that no ready
-// gateway has counted, or that one of registrations includes but has not counted.
+// ListGaps returns the parts of bounds, possibly overlapping, that a gateway has reported as uncounted, that no gateway
+// has counted while it was ready throughout, or that one of registrations includes but has not counted.
 func (c *Tracker) ListGaps(bounds Range, registrations []protocol.GatewayRegistration) []Range {
-	var served []Range
-	for _, state := range c.gateways {
-		served = append(served, subtractRanges(state.counted, state.unready)...)
+	gaps, wholeWindows := slices.Clone(c.uncounted), map[protocol.Incarnation]Range{}
+	start := protocol.Window(math.MaxInt64)
+	for _, registration := range registrations {
+		start = min(start, registration.Windows.First)
 	}
-	gaps := slices.Concat(c.uncounted, subtractRanges(bounds, MergeRanges(ClipRanges(served, bounds))))
 	for _, registration := range registrations {
 		expected := Range{registration.Windows.First, cmp.Or(registration.Windows.Last, math.MaxInt64)}
+		// A gateway starts and stops within a window. No request was lost in the start of the cluster's first.
+		wholeWindows[registration.Incarnation] = Range{expected.First + min(expected.First-start, 1), expected.Last - 1}
 		if state := c.gateways[registration.Incarnation]; state != nil && !state.counted.isEmpty() {
+			if !registration.IsFinal && !state.final { // It ran after its last counts, whatever its retirement says.
+				expected.Last = max(expected.Last, state.counted.Last+1)
+			}
 			gaps = append(gaps, Range{expected.First, min(expected.Last, state.counted.First-1)})
 			expected.First = max(expected.First, state.counted.Last+1)
 		}
 		gaps = append(gaps, expected)
 	}
-	return ClipRanges(gaps, bounds)
+	var served []Range
+	for id, state := range c.gateways {
+		parts := subtractRanges(state.counted, state.unready)
+		if whole, isRegistered := wholeWindows[id]; isRegistered {
+			parts = ClipRanges(parts, whole)
+		}
+		served = append(served, parts...)
+	}
+	return ClipRanges(append(gaps, subtractRanges(bounds, MergeRanges(ClipRanges(served, bounds)))...), bounds)
 }
 
 // GetCountedThrough returns the last window that a gateway has counted, or 0.
