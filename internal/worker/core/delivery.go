@@ -140,6 +140,9 @@ func (h *Host) applyAcks(now protocol.Time, session *Session, acks []protocol.Ac
 // cancelForClient cancels a running job. Only gateways know what reached a client, so for StopCancel it asks
 // those that may have written content without saying so yet.
 func (h *Host) cancelForClient(now protocol.Time, job *Job, reason protocol.StopReason) {
+	if reason == protocol.StopCancelUnbilled && job.hasKeyedDuplicate { // It may have attached since the Stop was sent.
+		reason = protocol.StopCancel
+	}
 	job.stopReason = reason
 	h.pushWaitingEvents(now, job)
 	if reason == protocol.StopCancel && job.stream != nil && job.stream.contentEnd > 0 && !job.hasDeliveredContent() {
