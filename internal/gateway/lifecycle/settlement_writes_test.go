@@ -98,14 +98,23 @@ func TestHoldOutlivesAPauseBeyondTheRequestTimeout(t *testing.T) {
 }
 
 func TestDeliveredContentIsStatedAfterAnOutageBeyondTheRequestTimeout(t *testing.T) {
+	t.Run("client leaves", func(t *testing.T) { testDeliveryInALongOutage(t, true) })
+	t.Run("client gets all tokens", func(t *testing.T) { testDeliveryInALongOutage(t, false) })
+}
+
+func testDeliveryInALongOutage(t *testing.T, hasLeft bool) {
 	h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
 	settings := h.state.Settings
 	settings.RequestTimeout = time.Second
 	h.publish(catalog.Change{Settings: []catalog.Settings{settings}})
 	request.Attempt.GeneratedID, request.Attempt.Stream = true, true
-	h.pushChunk(h.startRunning(request), 0, []byte("event"), true)
-	h.silentShards[0] = true
-	h.Abandon(h.time, request)
+	link := h.startRunning(request)
+	h.pushChunk(link, 0, []byte("event"), true)
+	if h.silentShards[0] = true; hasLeft {
+		h.Abandon(h.time, request)
+	} else {
+		h.sendResult(link, protocol.Result{OutputBytes: 5})
+	}
 	h.runFor(2 * holdGrace)
 	h.silentShards[0] = false
 	for h.shards[0].settlements.getUnbrokenLeaseTime() == 0 {

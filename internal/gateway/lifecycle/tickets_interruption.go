@@ -51,7 +51,8 @@ func (t *ticketTracker) failUnlessBilled(request *Request) {
 }
 
 // expireHolds ends the requests whose tickets have outlived request_timeout by holdGrace. After a pause of this
-// process their outcomes may be unread. One whose client has left with content waits for a leader, to state that.
+// process their outcomes may be unread. A stream that is delivered whole, or in part to a client that has left, waits
+// for a leader, to state that.
 func (t *ticketTracker) expireHolds() {
 	if t.lastPause.last-t.lastPause.first > protocol.SessionTimeout && t.now-t.lastPause.last < holdGrace {
 		return
@@ -62,7 +63,7 @@ func (t *ticketTracker) expireHolds() {
 			if t.now-request.ReceivedAt-holdGrace <= t.catalog.Settings.RequestTimeout {
 				break
 			}
-			hasDelivery := request.client.isAbandoned() && request.Delivery.HasDeliveredContent
+			hasDelivery := request.Delivery.HasDeliveredContent && (request.client.isAbandoned() || request.Delivery.HasOutput)
 			if request.phase == phaseHolding && (hasLeader || !hasDelivery) {
 				t.releaseAndFail(request)
 			}

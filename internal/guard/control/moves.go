@@ -103,7 +103,9 @@ func (l *Leader) advanceMove(change *catalog.Change, moving *catalog.Ownership) 
 		isLimited := func(contract catalog.Contract) bool {
 			return contract.Tenant == moving.Tenant && contract.MaxConcurrency != 0
 		}
-		if slices.ContainsFunc(l.catalog.ListContracts(), isLimited) { // The source's open tickets count until they end.
+		// The source's open tickets count until they end.
+		hasLimits := l.catalog.ClusterVersion > 0 && !l.catalog.GetTenant(moving.Tenant).Limits.IsZero()
+		if hasLimits || slices.ContainsFunc(l.catalog.ListContracts(), isLimited) {
 			handoverTime := max(l.catalog.Settings.RequestTimeout, catalog.MinHandoverTime)
 			source.LastWindow = seal.LastWindow.Start().Add(handoverTime).Window() + 1
 		}

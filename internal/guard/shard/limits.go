@@ -23,16 +23,18 @@ func (d *decider) findReachedLimit(attempt *protocol.Attempt) (reached protocol.
 		meter = &emptyMeter
 	}
 	limits, window := tenant.Limits, attempt.Arrival.Window()
+	former := d.ledger.SumFormerLoads(&attempt.Redirect)
 	if limits.TokensPerMinute != 0 {
 		reached = checkTokenLimit(meter, limits.TokensPerMinute, d.ledger.Time.Window(),
-			d.outputs.sumOpenTokens(attempt.Tenant))
+			d.outputs.sumOpenTokens(attempt.Tenant)+former.Tokens)
 	}
 	switch {
 	case reached.Until != 0:
 	case limits.RequestsPerSecond != 0 &&
-		uint64(meter.CountRequests(window))+sumRequestFloors(d.ledger.Plans, attempt) >= uint64(limits.RequestsPerSecond):
+		uint64(meter.CountRequests(window)+former.Requests)+sumRequestFloors(d.ledger.Plans, attempt) >=
+			uint64(limits.RequestsPerSecond):
 		return protocol.ReachedLimit{Kind: protocol.LimitRequests, Until: window + 1}
-	case limits.MaxConcurrency != 0 && meter.OpenCount >= limits.MaxConcurrency:
+	case limits.MaxConcurrency != 0 && meter.OpenCount+former.OpenCount >= limits.MaxConcurrency:
 		return protocol.ReachedLimit{Kind: protocol.LimitConcurrency}
 	}
 	return reached
@@ -48,7 +50,7 @@ func sumRequestFloors(plans catalog.Plans, attempt *protocol.Attempt) (sum uint6
 }
 
 // checkTokenLimit ignores the new request's size, so that small requests cannot starve a large one.
-func checkTokenLimit(meter *ledgerstate.Meter, limit uint64, now protocol.Window, estimatedTokens uint64,
+func checkTokenLimit(meter *ledgerstate.Meter, limit uint64, now protocol.Window, otherTokens uint64,
 ) protocol.ReachedLimit {
 	var billed uint64
 	recent := meter.ListRecentWindows(now)
@@ -57,7 +59,7 @@ func checkTokenLimit(meter *ledgerstate.Meter, limit uint64, now protocol.Window
 			return protocol.ReachedLimit{Kind: protocol.LimitTokens, Until: recent[index].Window + ledgerstate.MeterWindowCount}
 		}
 	}
-	if billed+meter.OpenTokens+estimatedTokens >= limit {
+	if billed+meter.OpenTokens+otherTokens >= limit {
 		return protocol.ReachedLimit{Kind: protocol.LimitTokens}
 	}
 	return protocol.ReachedLimit{}

@@ -28,6 +28,7 @@ func (r *redirector) redirectAttempt(to *session, attempt *protocol.Attempt, nex
 	update.NextShard = next.Shard
 	update.Redirect = r.ledger.NewRedirect(attempt, next)
 	update.Redirect.Window = attempt.Arrival.Window()
+	r.ledger.AddMeterLoad(&update.Redirect, attempt.Tenant, update.Redirect.Window)
 }
 
 // redirectQuery adds a redirect to the answer to a query, if another owner may have a later ticket for its request ID.

@@ -68,6 +68,7 @@ func redirectUnknownKey(
 		attempt := protocol.Attempt{Tenant: tenant, Model: query.Model, Arrival: query.Arrival, Redirect: query.Redirect}
 		answer.Redirect = committed.NewRedirect(&attempt, next)
 		answer.Redirect.Window = window
+		committed.AddMeterLoad(&answer.Redirect, tenant, window)
 	}
 	return answer, true
 }

@@ -10,7 +10,7 @@ type Redirect struct {
 	Sequence uint32
 	// Offered and Assured are those owners' final counts for the attempt's contract and window.
 	Offered, Assured uint32
-	// Handover is their encoded ledgerstate.Handover, for a contract with a max_concurrency.
+	// Handover is their encoded ledgerstate.Handover, for a contract with a max_concurrency or a tenant with limits.
 	Handover string
 	// Window is the window of those counts, or 0. It is not logged.
 	Window Window

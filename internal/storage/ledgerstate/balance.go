@@ -127,10 +127,12 @@ func (b *Balance) Code(c *codec.Coder) {
 	}
 }
 
-// Handover is what a tenant's former owners know of one contract, beyond the counts in a protocol.Redirect.
+// Handover is what a tenant's former owners know of its limits and of one contract, beyond a protocol.Redirect's counts.
 type Handover struct {
 	Balance    Balance
 	OpenCounts []OpenCount
+	// Loads is empty in cluster version 0.
+	Loads []MeterLoad
 }
 
 // OpenCount counts the open assured tickets of one owner.
@@ -162,6 +164,9 @@ func (h *Handover) Code(c *codec.Coder) {
 		codec.Uint(c, &open.Shard)
 		codec.Uint(c, &open.Count)
 	})
+	if c.GetClusterVersion() >= 1 {
+		codec.Slice(c, &h.Loads)
+	}
 }
 
 // versionPrefix precedes a Handover that names its cluster version. In version 0 it would be a negative LastWindow.

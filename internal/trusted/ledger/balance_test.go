@@ -13,6 +13,7 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/storage/record"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 	"github.com/floorguard/floorguard/internal/trusted/ledger"
 )
 
@@ -235,6 +236,23 @@ func TestMoveDoesNotChargeWhatTheGainsHaveRepaid(t *testing.T) {
 	target.complete(1, 301, 0, 0)
 	advance(time.Second)
 	require.EqualValues(t, 100*catalog.TokenWeightScale, target.GetFloorStatus(new(newAttempt())).Remaining)
+}
+
+func TestDebtOfAnIdleTenantOutlastsTheHandoverOfItsMove(t *testing.T) {
+	const reason = "the move has forgiven the debt"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		source, target := newFinalizedTokenShard(t, 0), newFinalizedTokenShard(t, 1)
+		source.decide(source.newAttempt(1_000_000))
+		sealed := catalog.Owner{State: catalog.OwnerSealed, LastWindow: start.Add(catalog.MinHandoverTime).Window()}
+		owners := []catalog.Owner{sealed, {Sequence: 1, Shard: 1}}
+		for _, shard := range []*tokenShard{source, target} {
+			shard.setPlans(tokenContract, owners)
+			shard.advance(catalog.MinHandoverTime + time.Minute)
+		}
+		attempt := source.newAttempt(2)
+		attempt.Redirect = source.NewRedirect(&attempt, &owners[1])
+		require.Equal(t, ledger.AboveFloor, target.GetFloorStatus(&attempt).Entitlement, reason)
+	})
 }
 
 func TestPlansBeyondTheTokenCapacityAreVoid(t *testing.T) {
