@@ -127,7 +127,7 @@ func (b *Balance) Code(c *codec.Coder) {
 	}
 }
 
-// Handover is what a tenant's former owners know of its limits and of one contract, beyond a protocol.Redirect's counts.
+// Handover is what a tenant's former owners know of its limits and one contract, beyond a protocol.Redirect's counts.
 type Handover struct {
 	Balance    Balance
 	OpenCounts []OpenCount

@@ -17,7 +17,8 @@ func TestContentOfADuplicateThatOvertakesAStopIsBilled(t *testing.T) {
 		f.host.Emit(f.now, f.jobs[1], []byte("a"), core.Tokens{})
 		f.sendDispatch(1)
 		f.sendStop(1, protocol.StopCancelUnbilled)
-		f.host.HandleAcks(f.now, f.Session, &protocol.Acks{Acks: []protocol.Ack{{Ticket: 1, HasDeliveredContent: isDelivered}}})
+		ack := protocol.Ack{Ticket: 1, HasDeliveredContent: isDelivered}
+		f.host.HandleAcks(f.now, f.Session, &protocol.Acks{Acks: []protocol.Ack{ack}})
 		f.completeJob(1)
 		f.advanceTime(time.Second)
 		require.Equal(t, protocol.CodeCancelled, f.Results[1].Outcome.Cause)
