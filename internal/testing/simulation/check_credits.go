@@ -40,13 +40,19 @@ func (h *history) findMissingCredit() string {
 		attempts, ticket := h.requests[ran.body.request].attempts, &h.audits[ran.shard].decisions[ran.ticket-1]
 		first := attempts[0]
 		isUndelivered := first.isLost && !first.hasReceivedContent() || first.isDisconnected && len(first.streamed) == 0 &&
-			first.isCompleted() || !first.isDisconnected && first.finishedAt != 0 && first.EndReason != lifecycle.EndAnswered
+			first.isCompleted() || !first.isDisconnected && first.hasEndedBeforeOutput()
 		if len(attempts) == 1 && first.Attempt.GeneratedID && !first.Async && isUndelivered &&
 			ticket.outcome.Cause == protocol.CodeNone && ticket.creditedAt == 0 {
 			return fmt.Sprintf("ticket %v is billed, although %v cannot get its result", ticket.id, first)
 		}
 	}
 	return ""
+}
+
+// hasEndedBeforeOutput reports whether the gateway ended the attempt with an error, and without the whole output.
+func (a *attempt) hasEndedBeforeOutput() bool {
+	isDelivered := a.request.stream && a.Delivery.HasOutput || a.isDisconnected && a.hasReceivedContent()
+	return a.finishedAt != 0 && a.EndReason != lifecycle.EndAnswered && !isDelivered
 }
 
 func (a *attempt) hasReceivedContent() bool {
@@ -65,7 +71,7 @@ func (c *checker) checkCredit(id ticketID, ticket *decision, sent *request) {
 		isJustified = c.findOutage(c.executions[id].worker.machine, ticket.decidedAt, ticket.creditedAt, nil) != nil
 	case protocol.CodeGatewayLost:
 		isLong := func(o *outage) bool { return o.isDeath || o.until-o.from > protocol.DeliveryTimeout-rejoinTime }
-		isJustified = first.Attempt.GeneratedID && (first.EndReason == lifecycle.EndUnavailable ||
+		isJustified = first.Attempt.GeneratedID && (first.hasEndedBeforeOutput() ||
 			c.findOutage(first.gateway.machine, ticket.decidedAt-rejoinTime, ticket.creditedAt, isLong) != nil)
 	default:
 		isJustified = first.Attempt.GeneratedID && first.isDisconnected && !first.hasReceivedContent()

@@ -129,8 +129,7 @@ func (t *tokenAccount) computeCarries(window protocol.Window, version codec.Clus
 			if backed[bound] = min(backed[bound]+w.gains[bound], w.backedBursts[bound]); w.isBacked[bound] {
 				backed[bound] = owed[bound]
 			}
-			backed[bound] -= w.assured
-			owed[bound] = max(owed[bound]-w.offered, backed[bound])
+			owed[bound], backed[bound] = owed[bound]-w.assured, backed[bound]-w.assured
 		}
 	}
 	return owed, backed

@@ -189,11 +189,15 @@ func (t *aggregate) checkDenials(report *Report, tenantIndex int, limits *balanc
 	}
 	slices.Sort(closeTimes)
 	// budgets[window] minus the cost of all tickets so far is the lowest balance. earlierCosts is of those closed before.
-	budgets, earlierCosts := make([]int64, len(closedCosts)), make([]int64, len(closedCosts))
+	// In a shortfall it is the backed part of savedBudget, which returns whole afterwards.
+	budgets, earlierCosts, savedBudget := make([]int64, len(closedCosts)), make([]int64, len(closedCosts)), int64(0)
 	for index := 1; index < len(budgets); index++ {
 		earlierCosts[index] = earlierCosts[index-1] + closedCosts[index-1]
 		gain := limits.minGains[index]
-		budgets[index] = min(budgets[index-1]+gain, limits.getBackedBurst(gain)+earlierCosts[index])
+		savedBudget = min(savedBudget+gain, limits.burst+earlierCosts[index])
+		if budgets[index] = savedBudget; gain < limits.floor {
+			budgets[index] = min(budgets[index-1]+gain, limits.getBackedBurst(gain)+earlierCosts[index])
+		}
 	}
 	missedCounts := make([]int, len(budgets))
 	for _, denial := range samples.denials {

@@ -47,7 +47,7 @@ func (l *Ledger) getNextCarry(account uint32, balance *Balance, window protocol.
 		balance.LastFullWindow = max(balance.LastFullWindow, window)
 	}
 	owed, backed := costs.GetOpeningBalances(contract)
-	owed, backed = max(owed-costs.Offered, backed-costs.Assured), backed-costs.Assured
+	owed, backed = owed-costs.Assured, backed-costs.Assured
 	if idleCount > 0 {
 		owed, backed = min(owed+floor*idleCount, burst), min(backed+reserved*idleCount, contract.GetReservedBurst())
 	}

@@ -213,6 +213,17 @@ func TestShortfallBacksOnlyItsShareOfTheSavedBurst(t *testing.T) {
 	require.EqualValues(t, 300, s.getRemaining(), "the savings are kept")
 }
 
+func TestRefusalsOfAShortfallSpendNoSavings(t *testing.T) {
+	s := newFinalizedTokenShard(t, 0)
+	s.advance(5 * time.Second)
+	s.startShortfall()
+	require.Equal(t, ledger.Reserved, s.decide(s.newAttempt(150)))
+	require.Equal(t, ledger.Shortfall, s.decide(s.newAttempt(2000)))
+	s.advance(time.Second)
+	s.setPlans(tokenContract, nil)
+	require.EqualValues(t, 300, s.getRemaining())
+}
+
 func TestMoveDoesNotChargeWhatTheGainsHaveRepaid(t *testing.T) {
 	source, target := newFinalizedTokenShard(t, 0), newFinalizedTokenShard(t, 1)
 	advance := func(duration time.Duration) {
