@@ -32,9 +32,25 @@ The order and the skipping gain little here. At 7,000 requests a second with a t
 
 With an ECDSA P-256 certificate, 0.4.0 recovered by itself from a start at 8,000 requests a second. Its first two seconds had a median of 195 ms and 3,145 dials, at 14% steal; the turns had 57 ms and 1,150, without steal.
 
+## At the peak
+
+`corvane.yaml --tls` with phases of 12 s, alternately on an otherwise idle 32-vCPU machine. Its certificates are ECDSA. **Every run is void, because the generators lagged, and every run failed P7.**
+
+| Build | Steal, worst phase | Missed floors | On time: `peak`; the three phases after it | Added p50, last phase |
+|---|---|---|---|---|
+| 0.4.0 | 26% | 2,525 | 72%; 72 to 78% | 24 s |
+| Turns | 10% | 608 | 93%; 82 to 92% | 6.5 s |
+| 0.4.0 | 2% | 1,437 | 83%; 78 to 82% | 6.3 s |
+| Turns | 0 | 0 | 97.2%; 99.69 to 99.84% | 40 ms |
+| 0.4.0 | 0 | 1,186 | 87%; 73 to 85% | 4.6 s |
+| Turns | 0 | 0 | 97.4%; 99.77 to 99.93% | 35 ms |
+
+Without steal the cluster now recovers from the step to the peak, and from both kills. The step itself has a p99 of 5.5 to 5.9 s. With steal the generators fell seconds behind, and the run did not recover.
+On that machine, the election at 5,000 requests a second and the flood of handshakes each left no request failed or late, in three runs of three.
+
 ## What remains
 
 A request whose client dials for it waits for that handshake. With RSA-2048, a start at 5,000 requests a second still loses 900 to 2,400 of them in its first second, because one core signs about 550 handshakes a second.
 Reports do not count that wait. The gateway cannot tell whether the first request on a connection is the one that it was dialed for: Go's client gives the connection to any request.
 
-A [queue in the network](../packet-limited-collapse.md) is another loop, which the turns do not touch.
+A [queue in the network](../packet-limited-collapse.md) is another loop, which the turns do not touch: its emulation still collapses, with 19,000 open requests 25 s into the run.
