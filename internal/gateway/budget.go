@@ -189,7 +189,7 @@ func (v *view) getReserveShare(owner *account) float64 {
 func (g *gateway) getOutputPressure(owner *account) (byteCount int64) {
 	totalBytes, hasFloor := g.server.GetUnsentBytes(), owner.ReservedConnections.Load() > 0
 	switch {
-	case totalBytes <= g.memory.outputBytes/4:
+	case totalBytes <= g.memory.outputBytes/4, hasFloor && totalBytes <= g.memory.outputBytes/2:
 	case hasFloor && totalBytes <= g.memory.outputBytes*3/4:
 		byteCount = singleBlockThresholdBytes
 	default:

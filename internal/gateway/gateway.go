@@ -341,6 +341,7 @@ func newGateway(peers context.Context, config Config, endpoint string) (*gateway
 		if err != nil {
 			return nil, err
 		}
+		go certificate.watchFiles(peers) // A hung mount can block it.
 		g.server.TLS = &tls.Config{
 			GetCertificate: certificate.getCurrent,
 			MinVersion:     tls.VersionTLS12,

@@ -9,6 +9,7 @@
 - **What failed:** At first a tenant left a quarter of its own holding free, and the reserve followed only the floors. An independent tester (a model) stalled the uploads of six tenants in turn, each of which took
   four fifths of what the previous one had left. A seventh with a small floor then had no room for one body. A tenant now leaves 16 times what its other requests hold, up to an eighth of the shared part.
   About 50 such tenants can still fill that, which leaves the others their reserves.
+  The same tester let 12 best-effort tenants leave responses unread, which reset a contract's HTTP/2 streams for the same reason. The output now has that rule too, and half of it is only for contracts.
 - **Not chosen:** that `apply` checks the sum of all demands. A default contract may use 128 MiB, so a gateway with 2 GiB could have eight, although healthy workers leave it at 81 MiB.
 - **Result:** The same load reached 1,773 MiB, which is the garbage collector's limit. With 4,000 contracts that sent in-floor bodies of 530 KB and `flex` bodies, and left embeddings unread, it reached 1,797 MiB
   under an `RLIMIT_DATA` of 2 GiB, and a bystander's requests were all on time. No control group was used.

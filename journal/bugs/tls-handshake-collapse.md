@@ -32,6 +32,9 @@ The order and the skipping gain little here. At 7,000 requests a second with a t
 
 With an ECDSA P-256 certificate, 0.4.0 recovered by itself from a start at 8,000 requests a second. Its first two seconds had a median of 195 ms and 3,145 dials, at 14% steal; the turns had 57 ms and 1,150, without steal.
 
+**Wrong guess: that no handshake blocks.** One read the certificate's file. An independent tester (a model) made that read hang, which held the only turn, and stopped the dials to workers too.
+A goroutine now reloads the certificate, and a turn of over 100 ms holds up only its own class (`TestStalledTurnBlocksOnlyItsOwnPriority`).
+
 ## At the peak
 
 `corvane.yaml --tls` with phases of 12 s, alternately on an otherwise idle 32-vCPU machine. Its certificates are ECDSA. **Every run is void, because the generators lagged, and every run failed P7.**

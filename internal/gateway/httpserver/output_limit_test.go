@@ -9,6 +9,9 @@ import (
 func TestUnreadOutputOfAllAccountsStaysWithinTheLimit(t *testing.T) {
 	server := &Server{MaxAccountOutputBytes: 128 << 20, MaxOutputBytes: 256 << 20}
 	accounts := make([]Account, 4000)
+	for index := range accounts {
+		accounts[index].ReservedConnections.Store(1)
+	}
 	for range 100 {
 		for index := range accounts {
 			if !server.chargeOutput(&accounts[index], 64<<10, server.MaxAccountOutputBytes) {
@@ -18,5 +21,30 @@ func TestUnreadOutputOfAllAccountsStaysWithinTheLimit(t *testing.T) {
 	}
 	require.LessOrEqual(t, server.GetUnsentBytes(), server.MaxOutputBytes)
 	require.Greater(t, server.GetUnsentBytes(), server.MaxOutputBytes/2)
-	require.True(t, server.chargeOutput(new(Account), 4<<10, server.MaxAccountOutputBytes))
+}
+
+func TestUnreadOutputOfAccountsWithoutFloorsLeavesRoomForOthers(t *testing.T) {
+	server := &Server{MaxAccountOutputBytes: 128 << 20, MaxOutputBytes: 256 << 20}
+	fillAccounts := func(count int) {
+		for range count {
+			account := new(Account)
+			for server.chargeOutput(account, 58_000, server.MaxAccountOutputBytes) {
+				require.LessOrEqual(t, server.GetUnsentBytes(), server.MaxOutputBytes/2)
+			}
+			server.releaseOutput(account, 58_000)
+		}
+	}
+	requireRoom := func(account *Account, responseCount int) {
+		for range responseCount {
+			require.True(t, server.chargeOutput(account, 40_000, server.MaxAccountOutputBytes))
+		}
+		server.releaseOutput(account, responseCount*40_000)
+	}
+	fillAccounts(12)
+	requireRoom(new(Account), 4)
+	fillAccounts(1000)
+	contract := new(Account)
+	contract.ReservedConnections.Store(1)
+	requireRoom(contract, 1000)
+	requireRoom(&server.shared, 1000)
 }

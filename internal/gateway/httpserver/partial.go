@@ -50,15 +50,20 @@ func (c *Conn) GetUnsentBytes() (byteCount int) {
 // GetUnsentBytes returns the sum of Account.GetUnsentBytes.
 func (s *Server) GetUnsentBytes() int64 { return s.outputBytes.Load() }
 
-// outputPerFreeByte is the multiple of the free part of MaxOutputBytes that one account may hold.
-const outputPerFreeByte = 4
+// An account leaves heldFreeMultiple times its earlier output free, up to one part in outputFreeDivisor of its limit on
+// the sum. So those that hold the most are refused first.
+const heldFreeMultiple, outputFreeDivisor = 16, 8
 
 // chargeOutput adds byteCount, which is negative for a release, to the account's unsent output. It reports whether that
-// is within accountLimit and MaxOutputBytes.
+// is within accountLimit and MaxOutputBytes, half of which is only for connections that may carry in-floor requests.
 func (s *Server) chargeOutput(account *Account, byteCount int, accountLimit int64) (isWithinLimits bool) {
 	accountBytes, totalBytes := account.outputBytes.Add(int64(byteCount)), s.outputBytes.Add(int64(byteCount))
-	return accountBytes <= accountLimit &&
-		(s.MaxOutputBytes == 0 || accountBytes <= outputPerFreeByte*(s.MaxOutputBytes-totalBytes))
+	totalLimit := s.MaxOutputBytes
+	if account.ReservedConnections.Load() == 0 && account != &s.shared {
+		totalLimit /= 2
+	}
+	freeBytes := min(heldFreeMultiple*(accountBytes-int64(byteCount)), totalLimit/outputFreeDivisor)
+	return accountBytes <= accountLimit && (totalLimit == 0 || totalBytes+freeBytes <= totalLimit)
 }
 
 func (s *Server) releaseOutput(account *Account, byteCount int) {

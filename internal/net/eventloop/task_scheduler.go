@@ -15,6 +15,8 @@ const (
 	backlogTaskDivisor = 8
 	// preemptionInterval is that of the Go scheduler. A longer turn has let the loop run meanwhile.
 	preemptionInterval = 10 * time.Millisecond
+	// maxBlockingTurn is the time after which a turn, which may wait for a file, no longer holds up other priorities.
+	maxBlockingTurn = 100 * time.Millisecond
 	// turnsPerUsedCore parallel turns, and one more, let the process grow into idle cores.
 	turnsPerUsedCore = 1.5
 	// maxFIFOWait is the wait of a key's oldest task from which its newest goes first. In a standing queue, the oldest
@@ -50,6 +52,8 @@ type taskClass struct {
 	// virtualTime is the time of the class's turns over its weight.
 	virtualTime  time.Duration
 	runningCount int
+	// grantedAt is the start of the latest turn.
+	grantedAt time.Duration
 }
 
 // taskQueue has one key's waiting tasks, oldest first. Those that have had a turn precede the others.
@@ -150,7 +154,7 @@ func (s *taskScheduler) stop() {
 
 func (s *taskScheduler) grantTurnsLocked(now time.Duration) {
 	for s.waitingCount > 0 && (s.usedTime < taskTimeSlice || s.isStopped) {
-		class := s.chooseClassLocked()
+		class := s.chooseClassLocked(now)
 		if class == nil {
 			return
 		}
@@ -159,6 +163,7 @@ func (s *taskScheduler) grantTurnsLocked(now time.Duration) {
 		task := queue.chooseTask(now)
 		s.dequeueLocked(task)
 		s.virtualTime, task.since = max(s.virtualTime, class.virtualTime), now
+		class.grantedAt = now
 		class.runningCount++
 		s.runningCount++
 		task.granted <- struct{}{}
@@ -166,14 +171,18 @@ func (s *taskScheduler) grantTurnsLocked(now time.Duration) {
 }
 
 // chooseClassLocked returns the waiting class with the least virtual time, or nil if no turn is free. The turns of
-// PriorityBulk, which are long for a large input, do not count against the other classes.
-func (s *taskScheduler) chooseClassLocked() (chosen *taskClass) {
-	bulkCount := s.classes[PriorityBulk].runningCount
+// PriorityBulk, which are long for a large input, and those of a stalled class count only against their own class.
+func (s *taskScheduler) chooseClassLocked(now time.Duration) (chosen *taskClass) {
+	var ownCounts [priorityCount]int
+	sharedCount := s.runningCount
 	for priority := range priorityCount {
-		class, runningCount := &s.classes[priority], s.runningCount
-		if priority != PriorityBulk {
-			runningCount -= bulkCount
+		if class := &s.classes[priority]; priority == PriorityBulk || now-class.grantedAt >= maxBlockingTurn {
+			ownCounts[priority] = class.runningCount
+			sharedCount -= class.runningCount
 		}
+	}
+	for priority := range priorityCount {
+		class, runningCount := &s.classes[priority], sharedCount+ownCounts[priority]
 		if class.rotation.Len() > 0 && (runningCount <= s.extraTurns || s.isStopped) &&
 			(chosen == nil || class.virtualTime < chosen.virtualTime) {
 			chosen = class

@@ -128,3 +128,15 @@ func TestNoTaskWaitsForAStoppedLoop(t *testing.T) {
 	h.stop()
 	require.Len(t, h.runTurns(time.Second), 10)
 }
+
+func TestStalledTurnBlocksOnlyItsOwnPriority(t *testing.T) {
+	var h schedulerHarness
+	stalled := h.addTasks(PriorityNormal, nil, 2)
+	h.waiting = nil
+	h.addTasks(PriorityPeer, nil, 2)
+	require.Empty(t, h.runTurns(0))
+	h.runRound(maxBlockingTurn, false)
+	require.Len(t, h.runTurns(0), 1)
+	require.Len(t, h.runTurns(0), 1)
+	require.Empty(t, stalled[1].granted)
+}
