@@ -166,9 +166,10 @@ func translateNextTurn(t *testing.T, endpoint protocol.Endpoint, response gjson.
 	if input == "" {
 		return nil
 	}
-	body := fmt.Sprintf(`{%q:[{"role":"user","content":"a"},%s]}`, endpoint.GetAPI().PromptField, input)
+	body := fmt.Sprintf(`{%q:[{"role":"user","content":"a"},%s,{"role":"user","content":"b"}]}`,
+		endpoint.GetAPI().PromptField, input)
 	source := translateRequest(t, endpoint, body).Get("messages.1")
-	if !source.Exists() {
+	if source.Get("role").Str != "assistant" {
 		return nil
 	}
 	message, text := source.Value().(map[string]any), ""

@@ -346,6 +346,9 @@ func (c *chatRequest) encodeBody(sizeHint int) []byte {
 	if c.getField("tools") == "" { // Unlike the translated APIs, vLLM refuses a choice without tools.
 		c.fields = slices.DeleteFunc(c.fields, func(field chatField) bool { return field.name == "tool_choice" })
 	}
+	if prefill := c.getPrefill(); prefill != nil {
+		prefill.joinTextParts() // SGLang continues only a string.
+	}
 	body := append(make([]byte, 0, sizeHint+sizeHint/8+len(`{"messages":[{"role":"user","content":}]}`)), '{')
 	for _, field := range c.fields {
 		body = appendStrings(gjson.AppendJSONString(body, field.name), ":", field.value, ",")
@@ -355,6 +358,18 @@ func (c *chatRequest) encodeBody(sizeHint int) []byte {
 		body = c.messages[index].appendJSON(appendSeparator(body, index))
 	}
 	return append(body, "]}"...)
+}
+
+// joinTextParts does nothing to a message with an image. The servers separate parts by a line break too.
+func (m *chatMessage) joinTextParts() {
+	if len(m.parts) < 2 || slices.ContainsFunc(m.parts, func(part chatPart) bool { return part.text == "" }) {
+		return
+	}
+	texts := make([]string, len(m.parts))
+	for index, part := range m.parts {
+		texts[index] = part.text[1 : len(part.text)-1]
+	}
+	m.parts = []chatPart{{text: `"` + strings.Join(texts, `\n`) + `"`}}
 }
 
 func (m *chatMessage) appendJSON(body []byte) []byte {

@@ -220,6 +220,12 @@ func TestEmptyUserMessageEndsThePreviousAnswer(t *testing.T) {
 	require.JSONEq(t, `{"messages":[{"role":"assistant","content":"a"},{"role":"user","content":""}]}`, chat.Raw)
 }
 
+func TestPrefillOfSeveralBlocksIsOneString(t *testing.T) {
+	chat := translateRequest(t, messages, `{"messages":[{"role":"user","content":"a"},
+		{"role":"assistant","content":[{"type":"text","text":"b"},{"type":"text","text":"c"}]}]}`)
+	require.JSONEq(t, `[true,"b\nc"]`, chat.Get("[continue_final_message,messages.1.content]").Raw)
+}
+
 func TestThinkingSetsTheSwitchOfEveryTemplate(t *testing.T) {
 	for fields, expected := range map[string]string{
 		`"thinking":{"type":"disabled"}`:                               `{"enable_thinking":false,"thinking":false}`,
