@@ -5,6 +5,9 @@
 - **Cause.** vLLM reports `cached_tokens` only after the last token, and the worker read an absent count as 0.
 - **Fix.** Until the server has stated the count, a stopped stream's whole prompt counts as cached, and the bill is marked as estimated. That also covers a prompt that is itself estimated.
 - **Rejected.** Bounding the count by the tenant's earlier prompts: a worker does not see those of other workers on its server, or those before its restart, so the bound could overcharge.
-  Asking at the start whether the server reports the count: vLLM omits it when it is 0.
-- **Test.** `TestUnknownCachedTokensFavourTheTenant`.
-- **Cost.** A tenant that stops a stream on such a server pays the cached weight for an uncached prompt. `estimated_requests` shows how often.
+  Only asking at the start whether the server reports the count: vLLM omits it when it is 0.
+- **Corrected after a review** (by a model). On a server that never reports the count, a stopped stream became cheaper than a whole one. An absent count is now 0 if no probe and none of the first 4 responses had one, until any response has.
+  A server that omits 0, and whose blocks exceed the probes' prompt, can then overcharge a stopped stream until its first cached response ends.
+- **Test.** `TestUnknownCachedTokensFavourTheTenant`, `TestStoppedStreamHasNoCachedTokensOnAServerThatReportsNone`.
+- **Cost, and open.** Where the count comes only at the end, a tenant that stops each stream pays the cached weight for new prompts, in its bill and against its token floor. `estimated_requests` shows how often.
+  Charging the floor in full is the bug above. Expected to fail: `TestStoppedStreamIsChargedForItsUncachedPrompt`.

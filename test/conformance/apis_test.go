@@ -252,5 +252,6 @@ func TestLlamaCppCallsToolsInBothAPIs(t *testing.T) {
 	)
 	// With this template, the server repeats its call whatever the request says.
 	_, body = c.sendTranslated(responsesPath, responsesFields+`,"parallel_tool_calls":false`, uuid.NewString(), false)
-	require.Equal(t, "invalid_output", gjson.Get(body, "error.code").Str, body)
+	require.JSONEq(t, `["{\"color\":\"red\"}"]`,
+		strings.ReplaceAll(gjson.Get(body, `output.#(name=="f")#.arguments`).Raw, " ", ""), body)
 }

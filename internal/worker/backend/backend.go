@@ -47,6 +47,7 @@ type Backend struct {
 	ollamaAliases sync.Map
 	// checkedAdapters has, by an adapter's name, the profile with which checkAdapter last passed.
 	checkedAdapters sync.Map
+	cacheReports    cacheReports
 
 	timings
 

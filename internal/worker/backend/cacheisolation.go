@@ -79,13 +79,13 @@ func (b *Backend) checkCacheIsolation(ctx context.Context, p *profile, model gjs
 	switch {
 	case !isOllama && !p.usesLlamaCppServer() && model.Get("owned_by").Str != "llamacpp": // Those ignore cache_salt.
 		err := b.checkCacheSalt(ctx, p)
-		if err == nil && p.isSGLang() {
-			err = b.checkSGLangCache(ctx, p)
-		} else if err == nil && p.getServer() == serverVLLM {
-			err = b.checkVLLMSalt(ctx, p)
-		}
-		if b.config.AllowSharedCache && errors.Is(err, ErrRefused) {
+		switch {
+		case b.config.AllowSharedCache && (err == nil || errors.Is(err, ErrRefused)):
 			return nil
+		case err == nil && p.isSGLang():
+			return describeBlockedCheck(b.checkSGLangCache(ctx, p))
+		case err == nil && p.getServer() == serverVLLM:
+			return describeBlockedCheck(b.checkVLLMSalt(ctx, p))
 		}
 		return err
 	case b.config.AllowSharedCache, isOllama && p.endpoint == protocol.EndpointEmbeddings:

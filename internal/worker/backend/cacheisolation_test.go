@@ -180,3 +180,15 @@ func TestLlamaServerWithAUnifiedCacheIsRefused(t *testing.T) {
 	config, _ := startLlamaServer(t, "--parallel", "-1", "--ctx-size", "2048") // its default
 	requireSharedCacheRefusal(t, config, "start it with --parallel")
 }
+
+func TestBlockedCheckOfTheSaltIsSkippedWithTheFlag(t *testing.T) {
+	for _, status := range []int{http.StatusNotFound, http.StatusServiceUnavailable} {
+		config := startMock(t, nil, map[string]http.HandlerFunc{
+			modelsPath: serveText(sglangModels), "/server_info": serveText("{}"),
+			"/v1/completions": func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(status) },
+		})
+		require.NoError(t, learnServer(t, config))
+		config.AllowSharedCache = false
+		require.ErrorContains(t, learnServer(t, config), "--allow-shared-cache")
+	}
+}

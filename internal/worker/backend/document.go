@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"strings"
 
 	"github.com/tidwall/gjson"
 )
@@ -15,6 +16,8 @@ type document struct {
 	choices, data, usage, timings gjson.Result
 	// isPromptProgress marks an event with which llama.cpp reports a batch of the prompt.
 	isPromptProgress bool
+	// isEdited says that editChoices has replaced the parsed data by a copy.
+	isEdited bool
 }
 
 // documentMember has a decoded name, and the JSON of its key and value.
@@ -65,6 +68,29 @@ func (d *document) parse(data []byte) error {
 func (d *document) isOllamaToolCall() bool {
 	return d.choices.Get("0.finish_reason").Str == "tool_calls" &&
 		gjson.Get(d.object, "system_fingerprint").Str == "fp_ollama"
+}
+
+// choiceEdit replaces the JSON at path in the choice at position.
+type choiceEdit struct {
+	position    int64
+	path, value string
+}
+
+// editChoices takes at most one edit for each choice, in their order.
+func (d *document) editChoices(changes []choiceEdit) {
+	if len(changes) == 0 {
+		return
+	}
+	var choices []string
+	for position, choice := range d.choices.ForEach {
+		text := choice.Raw
+		if len(changes) > 0 && changes[0].position == position.Int() {
+			text, changes = string(replaceValue(text, gjson.Get(text, changes[0].path), changes[0].value)), changes[1:]
+		}
+		choices = append(choices, text)
+	}
+	_ = d.parse(d.appendEdited(nil, edits{choices: "[" + strings.Join(choices, ",") + "]"})) // It has parsed before.
+	d.isEdited = true
 }
 
 // edits are changes to the members of a document. model, usage and choices are JSON values, or "" for no change.

@@ -47,20 +47,21 @@ type heldEvent struct {
 
 func (r *rewrittenRequest) needsOutputCheck() bool { return r.hasTools || r.validator != nil }
 
-// collectChoices takes those of a unary response or of an event. It fails at a call that the request forbids, so that
-// no client gets that. hasEndedWithCalls says that one has the finish_reason "tool_calls".
-func (r *relay) collectChoices(choices gjson.Result) (hasEndedWithCalls bool, err error) {
+// collectChoices takes a unary response or an event. It fails at a call that tool_choice forbids, so that no client
+// gets that, and removes the calls after an only one. hasEndedWithCalls says that a choice has the finish_reason
+// "tool_calls".
+func (r *relay) collectChoices(d *document) (hasEndedWithCalls bool, err error) {
 	if !r.request.needsOutputCheck() {
 		return false, nil
 	}
 	if r.choices == nil {
 		r.choices = map[int64]*collectedChoice{}
 	}
-	for _, source := range choices.ForEach {
+	var changes []choiceEdit
+	for position, source := range d.choices.ForEach {
 		var index int64
-		var finishReason, text string
+		var finishReason, text, messageField string
 		var message gjson.Result
-		isDelta := false
 		for key, value := range source.ForEach {
 			switch key.Str {
 			case "index":
@@ -70,7 +71,7 @@ func (r *relay) collectChoices(choices gjson.Result) (hasEndedWithCalls bool, er
 			case "text":
 				text = value.Str
 			case "delta", "message":
-				message, isDelta = value, key.Str == "delta"
+				message, messageField = value, key.Str
 			}
 		}
 		if r.choices[index] == nil {
@@ -82,14 +83,21 @@ func (r *relay) collectChoices(choices gjson.Result) (hasEndedWithCalls bool, er
 		if v := r.request.validator; v != nil && v.format != nil {
 			choice.content.WriteString(text + message.Get("content").Str)
 		}
-		if err := r.request.rules.addToolCalls(&choice.toolCalls, message.Get("tool_calls"), isDelta); err != nil {
+		kept, err := r.request.rules.addToolCalls(&choice.toolCalls, message.Get("tool_calls"), messageField == "delta")
+		if err != nil {
 			return false, err
+		} else if kept != "" {
+			changes = append(changes, choiceEdit{position.Int(), messageField + ".tool_calls", kept})
 		}
 	}
+	d.editChoices(changes)
 	return hasEndedWithCalls, nil
 }
 
-func (o *outputRules) addToolCalls(calls *translation.ToolCalls, elements gjson.Result, isDelta bool) error {
+// addToolCalls returns the JSON of the elements to keep, or "" for all.
+func (o *outputRules) addToolCalls(calls *translation.ToolCalls, elements gjson.Result, isDelta bool) (string, error) {
+	var kept []string
+	hasSurplus := false
 	for _, element := range elements.ForEach {
 		if !element.IsObject() {
 			continue
@@ -97,32 +105,32 @@ func (o *outputRules) addToolCalls(calls *translation.ToolCalls, elements gjson.
 		index := calls.AddElement(element, isDelta)
 		switch name := (*calls)[index].Name; {
 		case o.forbidsCalls:
-			return &invalidOutputError{`the model called a tool, although "tool_choice" is "none"`}
-		case o.requiredTool != "" && name != "" && name != o.requiredTool:
-			return &invalidOutputError{`the model called another tool than the one in "tool_choice"`}
+			return "", &invalidOutputError{`the model called a tool, although "tool_choice" is "none"`}
 		case o.allowsOneCall && index > 0:
-			return &invalidOutputError{"the model made a second tool call, although the request disables parallel calls"}
+			hasSurplus = true // With most templates, llama.cpp and Ollama cannot stop after one call.
+		case o.requiredTool != "" && name != "" && name != o.requiredTool:
+			return "", &invalidOutputError{`the model called another tool than the one in "tool_choice"`}
+		case o.allowsOneCall:
+			kept = append(kept, element.Raw)
 		}
 	}
-	return nil
+	if !hasSurplus {
+		return "", nil
+	}
+	return "[" + strings.Join(kept, ",") + "]", nil
 }
 
 // correctFinishReasons gives "length" to each choice whose calls the token limit or the context has cut. vLLM, SGLang
-// and Ollama can replace that by "tool_calls". It reports whether d has changed, and then refers to a copy.
-func (r *relay) correctFinishReasons(d *document) (isChanged bool) {
-	var edited []string
-	for _, source := range d.choices.ForEach {
-		text, index := source.Raw, source.Get("index").Int()
-		if reason := gjson.Get(text, "finish_reason"); reason.Str == "tool_calls" && r.hasCutCalls(index) {
-			r.choices[index].isCut, isChanged = true, true
-			text = string(replaceValue(text, reason, `"length"`))
+// and Ollama can replace that by "tool_calls".
+func (r *relay) correctFinishReasons(d *document) {
+	var changes []choiceEdit
+	for position, source := range d.choices.ForEach {
+		if index := source.Get("index").Int(); source.Get("finish_reason").Str == "tool_calls" && r.hasCutCalls(index) {
+			r.choices[index].isCut = true
+			changes = append(changes, choiceEdit{position.Int(), "finish_reason", `"length"`})
 		}
-		edited = append(edited, text)
 	}
-	if isChanged {
-		_ = d.parse(d.appendEdited(nil, edits{choices: "[" + strings.Join(edited, ",") + "]"})) // It has parsed before.
-	}
-	return isChanged
+	d.editChoices(changes)
 }
 
 func (r *relay) hasCutCalls(index int64) bool {
@@ -162,6 +170,9 @@ func (r *relay) releaseHeldEvent() error {
 // checkChoices takes a finished output. With a validator it must not run on the event loop.
 func (r *relay) checkChoices() error {
 	for _, choice := range r.choices {
+		if r.request.rules.allowsOneCall && len(choice.toolCalls) > 1 {
+			choice.toolCalls, choice.isCut = choice.toolCalls[:1], false
+		}
 		if r.request.rules.requiresCall && len(choice.toolCalls) == 0 && !choice.isCut {
 			return &invalidOutputError{`the model called no tool, although "tool_choice" requires a call`}
 		}

@@ -56,7 +56,6 @@ func TestOutputThatViolatesToolChoiceIsAnError(t *testing.T) {
 		{`"tool_choice":"required"`, text, "stop", false},
 		{`"tool_choice":"required"`, text, "length", true},
 		{`"tool_choice":"required","stop":"b"`, text, "stop", true},
-		{`"parallel_tool_calls":false`, formatCalls("{}", "f", "g"), "tool_calls", false},
 		{`"tool_choice":"auto"`, formatCalls("not JSON", "f", "g"), "tool_calls", true},
 	} {
 		f := startChatFixture(t, test.message, test.finishReason)
@@ -69,6 +68,21 @@ func TestOutputThatViolatesToolChoiceIsAnError(t *testing.T) {
 					assert.NotContains(t, output, `"g"`, test)
 				}
 			})
+	}
+}
+
+func TestOnlyTheFirstCallIsReturnedWithoutParallelCalls(t *testing.T) {
+	f := startChatFixture(t, formatCalls("{}", "f", "g"), "tool_calls")
+	for endpoint, fields := range map[protocol.Endpoint]string{
+		protocol.EndpointChatCompletions: toolsField + `,"parallel_tool_calls":false,"max_tokens":99`,
+		protocol.EndpointMessages: `"messages":[{"role":"user","content":"a"}],"tools":[{"name":"f"}],` +
+			`"tool_choice":{"type":"any","disable_parallel_tool_use":true}`,
+	} {
+		f.runBothModes(endpoint, fields, func(outcome protocol.Outcome, output string) {
+			assert.Equal(t, protocol.CodeNone, outcome.Cause, output)
+			assert.Equal(t, 1, strings.Count(output, `"name":`), output)
+			assert.Contains(t, output, `"name":"f"`)
+		})
 	}
 }
 

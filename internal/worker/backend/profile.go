@@ -49,6 +49,8 @@ type profile struct {
 	// owner is the owned_by of the server's first model.
 	owner    string
 	progress progressSource
+	// embeddingSize is that of llama.cpp's only model, or 0.
+	embeddingSize int64
 	// addsBOSToken is the result of checkBOSToken, and false on any server but llama.cpp.
 	addsBOSToken bool
 	// samplingDefaults is the JSON object of llama.cpp's values for the fields that a request omits, or "".
@@ -202,6 +204,9 @@ func (b *Backend) learnProfile(ctx context.Context) (*profile, error) {
 	}
 	models := b.fetchModels(ctx)
 	p.owner = models.Get("0.owned_by").Str
+	if models.Get("#").Int() == 1 {
+		p.embeddingSize = models.Get("0.meta.n_embd").Int()
+	}
 	b.learnResponseModels(ctx, p, models)
 	return p, b.checkCacheIsolation(ctx, p, models.Get("0"))
 }

@@ -80,7 +80,8 @@ func (b *Backend) rewriteRequest(p *profile, c *call, body []byte) (request rewr
 	if request.hasTools {
 		request.rules = fields.readOutputRules()
 	}
-	if err := (fieldAdapter{&fields, p.getServer(), job.Endpoint, b.config.ExtraFields}).adaptFields(); err != nil {
+	adapter := fieldAdapter{&fields, p.getServer(), p.embeddingSize, job.Endpoint, b.config.ExtraFields}
+	if err := adapter.adaptFields(); err != nil {
 		return request, err
 	}
 	streamOptions := fields.getField("stream_options")

@@ -296,7 +296,7 @@ func TestOnlyAStrictToolIsValidated(t *testing.T) {
 
 func checkOutput(t *testing.T, c *call, request *rewrittenRequest, choices gjson.Result) error {
 	r := &relay{call: c, request: request}
-	_, err := r.collectChoices(choices)
+	_, err := r.collectChoices(&document{choices: choices})
 	require.NoError(t, err)
 	return r.checkChoices()
 }

@@ -164,7 +164,10 @@ func (r *relay) buildCompletion(err error) (completion core.Completion) {
 		b.logger.Warn("backend request failed", "ticket", string(job.Ticket.AppendText(nil, job.Shard)), "error", err)
 	}
 	if completion.Tokens = r.getBilledTokens(); err != nil {
-		completion.Tokens = r.counter.favourTenant(completion.Tokens)
+		completion.Tokens = r.favourTenant(completion.Tokens)
+	}
+	if err == nil && r.request.endpoint.GetAPI().Generates() || r.firstToken != 0 {
+		b.cacheReports.addResponse(r.counter.hasCacheReport)
 	}
 	return completion
 }
@@ -204,11 +207,14 @@ func (r *relay) finishUnary() error {
 	if !r.counter.hasPromptCount && d.isOllamaToolCall() {
 		return errors.New("the server aborted the generation after a tool call: the response has no token counts")
 	}
-	hasEndedWithCalls, err := r.collectChoices(d.choices)
+	hasEndedWithCalls, err := r.collectChoices(&d)
 	if err != nil {
 		return err
 	}
-	if hasEndedWithCalls && r.correctFinishReasons(&d) {
+	if hasEndedWithCalls {
+		r.correctFinishReasons(&d)
+	}
+	if d.isEdited {
 		bufferpool.Release(r.body)
 		r.body = []byte(d.object)
 	}
@@ -290,7 +296,7 @@ func (r *relay) handleEvent(data []byte) error {
 	if err != nil {
 		return err
 	}
-	hasEndedWithCalls, err := r.collectChoices(d.choices)
+	hasEndedWithCalls, err := r.collectChoices(d)
 	if err == nil && summary.choiceCount > 0 {
 		err = r.releaseHeldEvent()
 	}
@@ -298,7 +304,7 @@ func (r *relay) handleEvent(data []byte) error {
 	case err != nil:
 		return err
 	case hasEndedWithCalls && r.awaitsTokenCounts():
-		r.heldEvent = &heldEvent{bytes.Clone(data), summary}
+		r.heldEvent = &heldEvent{[]byte(d.object), summary}
 		return nil
 	case hasEndedWithCalls:
 		r.correctFinishReasons(d)
@@ -378,5 +384,5 @@ func (r *relay) applyEmission(now protocol.Time, host *core.Host) {
 		r.backend.stopCall(now, c)
 	}
 	c.firstToken = r.firstToken
-	host.Emit(now, c.job, r.emission.event, r.counter.favourTenant(r.counter.getTokens()))
+	host.Emit(now, c.job, r.emission.event, r.favourTenant(r.counter.getTokens()))
 }

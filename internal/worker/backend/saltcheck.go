@@ -2,7 +2,7 @@ package backend
 
 import (
 	"context"
-	"net/http"
+	"fmt"
 	"strings"
 
 	"github.com/google/uuid"
@@ -18,6 +18,17 @@ const (
 	longPromptUUIDCount = 12
 	maxProbedRanks      = 64
 )
+
+// describeBlockedCheck adds the remedy to the error of a probe that a proxy may not pass. HAProxy answers 503 both in
+// an outage and for a path without a route.
+func describeBlockedCheck(err error) error {
+	if status := getProbeStatus(err); isOverloadStatus(status) {
+		return fmt.Errorf("cannot check cache_salt (--allow-shared-cache skips that): %w", err)
+	} else if status != 0 {
+		return newSharedCacheError("cache_salt cannot be checked, because %v", err)
+	}
+	return err
+}
 
 // checkVLLMSalt fails if an endpoint does not know cache_salt. vLLM validates each field that it knows, and ignores
 // any other. A server without /version may only have vLLM's name.
@@ -69,9 +80,6 @@ func (b *Backend) checkSGLangCache(ctx context.Context, p *profile) error {
 	// Strings and numbers always encode.
 	body, _ := encodeJSON(probeFields{"text": prompt.String(), "sampling_params": probeFields{"max_new_tokens": 1}})
 	body, err := b.sendProbe(ctx, message{path: "/generate", header: probeHeader, body: body})
-	if status := getProbeStatus(err); status/100 == 4 && status != http.StatusTooManyRequests {
-		return newSharedCacheError("only /generate shows whether SGLang obeys cache_salt, and %v", err)
-	}
 	counts := gjson.GetBytes(body, "meta_info")
 	if cached := counts.Get("cached_tokens").Int(); cached > counts.Get("prompt_tokens").Int()/4 {
 		return newSharedCacheError("this release of SGLang ignores cache_salt: it reused %d tokens without the salt", cached)

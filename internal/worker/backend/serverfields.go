@@ -26,14 +26,14 @@ var serverNames = map[serverSet]string{
 }
 
 // fieldSupport has the servers that obey a field, or refuse it themselves. Each of them silently ignores a field that
-// it does not know. All four obey the other forwardedFields, or those only ask for additional data in the response.
+// it does not know. The other forwardedFields are obeyed by all four, enforced by outputRules, only hints, or ask for
+// additional data in the response.
 var fieldSupport = buildFieldSupport(map[serverSet]string{
-	serverVLLM | serverSGLang | serverLlamaCpp: `n logit_bias top_k min_p ignore_eos chat_template_kwargs tool_choice
-		parallel_tool_calls`,
-	serverVLLM | serverSGLang | serverOllama: `dimensions reasoning_effort`,
-	serverVLLM | serverLlamaCpp:              `echo`,
-	serverSGLang | serverOllama:              `reasoning`,
-	serverVLLM | serverSGLang:                `repetition_penalty min_tokens stop_token_ids skip_special_tokens`,
+	serverVLLM | serverSGLang | serverLlamaCpp: `n logit_bias top_k min_p ignore_eos chat_template_kwargs tool_choice`,
+	serverVLLM | serverSGLang | serverOllama:   `dimensions reasoning_effort`,
+	serverVLLM | serverLlamaCpp:                `echo`,
+	serverSGLang | serverOllama:                `reasoning`,
+	serverVLLM | serverSGLang:                  `repetition_penalty min_tokens stop_token_ids skip_special_tokens`,
 	serverVLLM: `use_beam_search length_penalty allowed_token_ids bad_words repetition_detection
 		structured_outputs guided_json guided_regex guided_choice guided_grammar guided_whitespace_pattern structural_tag
 		documents add_special_tokens truncate_prompt_tokens truncation_side normalize use_activation embed_dtype endianness
@@ -42,7 +42,7 @@ var fieldSupport = buildFieldSupport(map[serverSet]string{
 	serverLlamaCpp: `typical_p top_n_sigma repeat_penalty repeat_last_n dry_multiplier dry_base dry_allowed_length
 		dry_penalty_last_n dry_sequence_breakers xtc_probability xtc_threshold dynatemp_range dynatemp_exponent mirostat
 		mirostat_tau mirostat_eta n_predict grammar json_schema embd_normalize reasoning_format`,
-	0: `best_of functions function_call verbosity modalities audio suffix`,
+	0: `best_of functions function_call modalities audio suffix`,
 })
 
 // completionFieldSupport replaces fieldSupport in a text completion.
@@ -59,8 +59,8 @@ var (
 		"n": {"0", "1"}, "best_of": {"0", "1"}, "top_k": {"0", "-1"}, "n_predict": {"-1"}, "typical_p": {"1"},
 		"repetition_penalty": {"1"}, "repeat_penalty": {"1"}, "length_penalty": {"1"}, "embd_normalize": {"2"},
 		"thinking_token_budget": {"-1"}, "tool_choice": {`"auto"`}, "function_call": {`"auto"`, `"none"`},
-		"verbosity": {`"medium"`}, "modalities": {`["text"]`}, "response_format": {`{"type":"text"}`},
-		"parallel_tool_calls": {"true"}, "skip_special_tokens": {"true"}, "spaces_between_special_tokens": {"true"},
+		"modalities": {`["text"]`}, "response_format": {`{"type":"text"}`},
+		"skip_special_tokens": {"true"}, "spaces_between_special_tokens": {"true"},
 		"include_reasoning": {"true"}, "separate_reasoning": {"true"}, "stream_reasoning": {"true"},
 		"normalize": {"true"}, "use_activation": {"true"}, "add_special_tokens": nil,
 	}
@@ -103,8 +103,10 @@ func (p *profile) getServer() serverSet {
 // fieldAdapter changes a request's fields to those that its server obeys.
 type fieldAdapter struct {
 	*jsonObject
-	server   serverSet
-	endpoint protocol.Endpoint
+	server serverSet
+	// embeddingSize is profile.embeddingSize.
+	embeddingSize int64
+	endpoint      protocol.Endpoint
 	// extraFields is Config.ExtraFields, which the operator says that the server obeys.
 	extraFields []string
 }
@@ -128,6 +130,9 @@ func (a fieldAdapter) adaptFields() error {
 	a.adaptReasoning()
 	if count := gjson.Parse(a.getField("best_of")); count.Exists() && count.Num == gjson.Parse(a.getField("n")).Num {
 		a.deleteFields("best_of") // Every candidate is returned.
+	}
+	if a.embeddingSize != 0 && gjson.Parse(a.getField("dimensions")).Num == float64(a.embeddingSize) {
+		a.deleteFields("dimensions")
 	}
 	for index := 0; index < len(*a.jsonObject); index++ {
 		member := (*a.jsonObject)[index]
@@ -183,21 +188,23 @@ func (a fieldAdapter) addMember(field, name, value string) {
 	}
 }
 
+// adaptToolChoice leaves to outputRules what a server cannot enforce.
 func (a fieldAdapter) adaptToolChoice() error {
-	choice := gjson.Parse(a.getField("tool_choice"))
-	switch {
-	case a.server == serverLlamaCpp && choice.IsObject(): // It reads only a string.
+	choice, isObeyed := gjson.Parse(a.getField("tool_choice")), a.isObeyed("tool_choice")
+	if choice.IsObject() && (!isObeyed || a.server == serverLlamaCpp) { // llama.cpp reads only a string.
 		tool := translation.FindTool(a.getField("tools"), choice.Get("function.name").Str)
 		if tool == "" {
 			return &fieldError{"tool_choice", `must be a string, or name a function in "tools"`}
 		}
 		a.setField("tools", "["+tool+"]")
 		a.setField("tool_choice", `"required"`)
-	case !a.isObeyed("tool_choice") && choice.Str == "none":
-		a.deleteFields("tools", "tool_choice")
 	}
-	if !a.isObeyed("parallel_tool_calls") && !a.hasValue("tools") {
-		a.deleteFields("parallel_tool_calls")
+	switch {
+	case isObeyed:
+	case choice.Str == "none":
+		a.deleteFields("tools", "tool_choice")
+	case a.getField("tool_choice") == `"required"` && a.hasValue("tools"):
+		a.deleteFields("tool_choice")
 	}
 	return nil
 }
@@ -217,15 +224,13 @@ func (a fieldAdapter) adaptReasoning() {
 			}
 		}
 		a.deleteFields(argumentsField)
-	case a.isObeyed(argumentsField) && effort != "" && effort != "null":
+	case !a.isObeyed(effortField) && effort != "" && effort != "null":
 		if gjson.Parse(effort).Str == "none" {
 			a.setField(argumentsField, translation.AddThinkingSwitch(arguments, "false"))
-		} else if !a.isObeyed(effortField) {
+		} else {
 			a.addMember(argumentsField, effortField, effort)
 		}
-		if !a.isObeyed(effortField) {
-			a.deleteFields(effortField)
-		}
+		a.deleteFields(effortField)
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 )
 
 var serverProfiles = map[string]*profile{
-	"vLLM": {owner: "vllm"}, "SGLang": {owner: "sglang"}, "llama.cpp": {isLlamaCpp: true},
+	"vLLM": {owner: "vllm"}, "SGLang": {owner: "sglang"}, "llama.cpp": {isLlamaCpp: true, embeddingSize: 64},
 	"Ollama": {progress: progressOllama}, "unknown": {},
 }
 
@@ -32,13 +32,15 @@ func TestIgnoredFieldIsReplacedByAnEquivalent(t *testing.T) {
 	for _, test := range []struct{ server, fields, expected string }{
 		{"llama.cpp", toolsField + `,"tool_choice":` + toolG, `"tools":[` + toolG + `],"tool_choice":"required"`},
 		{"vLLM", toolsField + `,"tool_choice":` + toolG, toolsField + `,"tool_choice":` + toolG},
-		{"Ollama", toolsField + `,"tool_choice":"none","parallel_tool_calls":false`, ``},
-		{"Ollama", toolsField + `,"tool_choice":"auto","parallel_tool_calls":true,"n":1,"top_k":-1`, toolsField},
+		{"Ollama", toolsField + `,"tool_choice":"none"`, ``},
+		{"Ollama", toolsField + `,"tool_choice":` + toolG, `"tools":[` + toolG + `]`},
+		{"llama.cpp", `"dimensions":64,"verbosity":"low"`, `"verbosity":"low"`},
+		{"Ollama", toolsField + `,"tool_choice":"auto","n":1,"top_k":-1`, toolsField},
 		{"Ollama", thinkingOff, `"reasoning_effort":"none"`},
 		{"Ollama", `"chat_template_kwargs":{"enable_thinking":true},"logit_bias":{ },"repeat_penalty":1.0`, ``},
 		{"llama.cpp", `"reasoning_effort":"none"`, thinkingOff},
 		{"llama.cpp", `"reasoning_effort":"low"`, `"chat_template_kwargs":{"reasoning_effort":"low"}`},
-		{"vLLM", `"reasoning_effort":"none"`, `"reasoning_effort":"none",` + thinkingOff},
+		{"vLLM", `"reasoning_effort":"none"`, `"reasoning_effort":"none"`},
 		{"vLLM", `"repeat_penalty":1.1,"max_tokens":0`, `"repetition_penalty":1.1,"max_tokens":0`},
 		{"vLLM", `"guided_regex":"a"`, `"guided_regex":"a","structured_outputs":{"regex":"a"}`},
 		{"SGLang", `"n":2,"best_of":2`, `"n":2`},
@@ -54,10 +56,9 @@ func TestIgnoredFieldIsReplacedByAnEquivalent(t *testing.T) {
 func TestIgnoredFieldIsRefusedByName(t *testing.T) {
 	for server, fields := range map[string][]string{
 		"Ollama": {
-			`"n":3`, `"max_tokens":0`, `"tool_choice":"required",` + toolsField, `"tool_choice":` + toolF + "," + toolsField,
-			`"parallel_tool_calls":false,` + toolsField, `"logit_bias":{"1":5}`, `"chat_template_kwargs":{"a":1}`,
+			`"n":3`, `"max_tokens":0`, `"tool_choice":"required"`, `"logit_bias":{"1":5}`, `"chat_template_kwargs":{"a":1}`,
 		},
-		"llama.cpp": {`"max_tokens":0`, `"tool_choice":{"type":"allowed_tools"},` + toolsField, `"min_tokens":5`},
+		"llama.cpp": {`"max_tokens":0`, `"tool_choice":{"type":"allowed_tools"},` + toolsField, `"dimensions":4`},
 		"vLLM":      {`"best_of":2`, `"regex":"a"`, `"functions":[{"name":"f"}]`, `"json_schema":{"type":"string"}`},
 		"SGLang":    {`"guided_regex":"a"`, `"include_reasoning":false`, `"bad_words":["a"]`},
 		"unknown":   {`"max_tokens":0`},

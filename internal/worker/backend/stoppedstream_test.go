@@ -3,23 +3,33 @@ package backend
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
-// runCancelledStream cancels a stream once the client has output, which the server follows with no end.
-func runCancelledStream(t *testing.T, output string, hasEventUsage bool) protocol.Outcome {
+// runCancelledStream cancels a stream once the client has output, which the server follows with no end. Before it, the
+// server gives each of earlierResponses to a unary request.
+func runCancelledStream(t *testing.T, output string, hasEventUsage bool, earlierResponses ...string) protocol.Outcome {
 	f := startFixture(t, startMock(t, func(writer http.ResponseWriter, request *http.Request) {
-		readBody(request)
+		if reply := gjson.Get(readBody(request), "reply"); reply.Exists() {
+			writeFlushed(writer, reply.Raw)
+			return
+		}
 		writeFlushed(writer, output)
 		<-request.Context().Done()
 	}, nil), 1, 0)
 	f.backend.profile.Store(&profile{hasEventUsage: hasEventUsage})
+	for _, response := range earlierResponses {
+		f.runChat(`{"reply":` + response + "}")
+	}
 	id := f.submitRequest(protocol.EndpointChatCompletions, `{"stream":true}`)
 	f.waitUntil("the whole output", func() bool {
 		return strings.Count(f.replies.Streams[id], "data: ") == strings.Count(output, "data: ")
@@ -74,6 +84,36 @@ func TestUnknownCachedTokensFavourTheTenant(t *testing.T) {
 		assert.EqualValues(t, 500, outcome.PromptTokens)
 		assert.Equal(t, expected, protocol.Outcome{CachedTokens: outcome.CachedTokens, Estimated: outcome.Estimated})
 	}
+}
+
+const (
+	uncountedEvent = `data: {"choices":[{"delta":{"content":"a"}}],"usage":{"prompt_tokens":500,"completion_tokens":1}}` +
+		"\n\n"
+	reportingBody = `{` + stopChoices + `,"usage":{"prompt_tokens":7,"prompt_tokens_details":{"cached_tokens":0}}}`
+)
+
+func TestStoppedStreamHasNoCachedTokensOnAServerThatReportsNone(t *testing.T) {
+	responses := slices.Repeat([]string{unaryBody}, minUnreportedResponses)
+	require.Zero(t, runCancelledStream(t, uncountedEvent, true, responses...).CachedTokens)
+	require.EqualValues(t, 500, runCancelledStream(t, uncountedEvent, true, append(responses, reportingBody)...).CachedTokens)
+}
+
+func TestProbesShowThatAServerReportsCachedTokens(t *testing.T) {
+	f := startFixture(t, startMock(t, serveText(unaryBody), map[string]http.HandlerFunc{
+		probeRoute: serveText(reportingBody),
+	}), 1, 0)
+	for range minUnreportedResponses {
+		f.runChat(`{}`)
+	}
+	require.True(t, f.backend.cacheReports.mayReport())
+}
+
+func TestStoppedStreamIsChargedForItsUncachedPrompt(t *testing.T) {
+	t.Parallel()
+	const reason = "a new prompt counts as cached"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		require.Zero(t, runCancelledStream(t, uncountedEvent, true, reportingBody).CachedTokens, reason)
+	})
 }
 
 func TestSGLangsAbortOnNaNIsAFailure(t *testing.T) {

@@ -38,6 +38,8 @@ type tokenCounter struct {
 	choiceCount, expectedChoiceCount int64
 	// hasCachedCount says that cached is final for the current part. vLLM reports it only after the last token.
 	hasCachedCount bool
+	// hasCacheReport says that the latest usage stated cached tokens.
+	hasCacheReport bool
 	// sequences has each choice, and prompts the token counts of each prompt.
 	sequences indexedValues[sequenceCount]
 	prompts   indexedValues[promptCount]
@@ -127,14 +129,6 @@ func (t *tokenCounter) getTokens() core.Tokens {
 		// The count is not that of this request, unless the server has ignored the limit.
 		tokens.Completion = uint32(min(t.contentTokens, int64(limit)))
 		tokens.IsEstimated = true
-	}
-	return tokens
-}
-
-// favourTenant takes the tokens of a response that has not ended. Any part of the prompt may have been cached.
-func (t *tokenCounter) favourTenant(tokens core.Tokens) core.Tokens {
-	if !t.hasCachedCount && tokens.Prompt > t.earlier.Prompt {
-		tokens.Cached, tokens.IsEstimated = t.earlier.Cached+tokens.Prompt-t.earlier.Prompt, true
 	}
 	return tokens
 }
@@ -248,6 +242,9 @@ func (t *tokenCounter) addDocument(d *document) (summary documentSummary, err er
 		prompt = cached + readCount(d.timings, "prompt_n")
 		completion = readCount(d.timings, "predicted_n")
 	}
+	if d.usage.Exists() {
+		t.hasCacheReport = cached > 0 || strings.Contains(d.usage.Raw, `"cached_tokens"`)
+	}
 	switch {
 	case prompt == 0 && completion == 0:
 		// Ollama puts zero usage into each event of a text completion.
@@ -257,7 +254,7 @@ func (t *tokenCounter) addDocument(d *document) (summary documentSummary, err er
 	case p.hasEventUsage && t.request.isStream && summary.choiceCount == 1:
 		// vLLM and SGLang count each choice apart. Adding up another server's running totals would overcharge.
 		t.addSequenceReport(t.latestIndex, promptCount{prompt, cached}, completion)
-		t.hasCachedCount = cached > 0 || strings.Contains(d.usage.Raw, `"cached_tokens"`)
+		t.hasCachedCount = t.hasCacheReport
 		t.isPerChoice = t.isPerChoice || completion < t.contentTokens
 		isAmbiguous := !t.isPerChoice && t.completion > completion
 		t.runningTotal = core.Tokens{

@@ -37,11 +37,7 @@ func (d messagesDialect) readField(chat *chatRequest, name string, value gjson.R
 		chat.setFormat(value.Get("format"))
 		chat.setField("reasoning_effort", value.Get("effort").Raw)
 	case "thinking":
-		thinkingType := value.Get("type").Str
-		if !slices.Contains([]string{"enabled", "adaptive", "disabled"}, thinkingType) {
-			chat.refuseType(value, `"enabled", "adaptive" or "disabled"`)
-		}
-		chat.thinkingSwitch = strconv.FormatBool(thinkingType != "disabled")
+		chat.thinkingSwitch = strconv.FormatBool(value.Get("type").Str != "disabled")
 		chat.setField("thinking_budget_tokens", value.Get("budget_tokens").Raw)
 	case "context_management": // The chat template decides which reasoning stays in the prompt.
 		for _, edit := range value.Get("edits").ForEach {

@@ -228,6 +228,7 @@ func TestPrefillOfSeveralBlocksIsOneString(t *testing.T) {
 
 func TestThinkingSetsTheSwitchOfEveryTemplate(t *testing.T) {
 	for fields, expected := range map[string]string{
+		`"thinking":{"type":"between_tools"}`:                          `{"enable_thinking":true,"thinking":true}`,
 		`"thinking":{"type":"disabled"}`:                               `{"enable_thinking":false,"thinking":false}`,
 		`"thinking":{"type":"enabled"},"chat_template_kwargs":{"a":1}`: `{"enable_thinking":true,"thinking":true,"a":1}`,
 		`"chat_template_kwargs":{ },"thinking":{"type":"adaptive"}`:    `{"enable_thinking":true,"thinking":true}`,
