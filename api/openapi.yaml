@@ -324,6 +324,7 @@ components:
         message: {type: string}
         type: {type: string}
         param: {type: string, nullable: true}
+        details: {type: object, description: Only for the field thread of /v1/messages}
         code:
           type: string
           description: >-

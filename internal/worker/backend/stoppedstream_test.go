@@ -95,7 +95,11 @@ const (
 func TestStoppedStreamHasNoCachedTokensOnAServerThatReportsNone(t *testing.T) {
 	responses := slices.Repeat([]string{unaryBody}, minUnreportedResponses)
 	require.Zero(t, runCancelledStream(t, uncountedEvent, true, responses...).CachedTokens)
-	require.EqualValues(t, 500, runCancelledStream(t, uncountedEvent, true, append(responses, reportingBody)...).CachedTokens)
+	require.EqualValues(
+		t,
+		500,
+		runCancelledStream(t, uncountedEvent, true, append(responses, reportingBody)...).CachedTokens,
+	)
 }
 
 func TestProbesShowThatAServerReportsCachedTokens(t *testing.T) {
