@@ -20,6 +20,7 @@ import (
 	"github.com/floorguard/floorguard/internal/guard/admin"
 	"github.com/floorguard/floorguard/internal/net/ops"
 	"github.com/floorguard/floorguard/internal/net/pki"
+	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/audit"
 	"github.com/floorguard/floorguard/internal/storage/requestid"
 )
@@ -37,8 +38,19 @@ func rollBackPastMove(t *testing.T) (c *testCluster, host []clusterfile.Node, ti
 	return c, guards[controlVoterCount:], tickets
 }
 
-func (c *testCluster) forceAcknowledgement() {
+// acknowledgeWithoutLastShard first waits for shard-0. If that resumed afterwards, in a later epoch, it would be another
+// restore, which needs an acknowledgement of its own.
+func (c *testCluster) acknowledgeWithoutLastShard() {
+	c.waitForStatus(func(status admin.Status) bool {
+		shard := status.Shards[0]
+		return shard.LeaderReported && status.Restore != nil &&
+			status.Restore.Epoch >= uint64(protocol.GetTermEpoch(shard.Term))
+	})
 	c.requireSuccess("restore", "acknowledge", "--force")
+}
+
+func (c *testCluster) forceAcknowledgement() {
+	c.acknowledgeWithoutLastShard()
 	for _, gateway := range c.file.ListNodes(pki.RoleGateway) {
 		c.waitForCompletionStatusAt(gateway.URL, c.file.APIKeys["acme"], http.StatusOK)
 	}
@@ -283,7 +295,7 @@ func TestNewModelHasNoBillsOfASkippedShard(t *testing.T) {
 	c.serveNewTenantAndModel("lost") // Only shard-0 has floors, so it is assigned to shard-1.
 	c.stopGuards(guards)
 	rollBack()
-	c.requireSuccess("restore", "acknowledge", "--force")
+	c.acknowledgeWithoutLastShard()
 	key := c.serveNewTenantAndModel("new")
 	c.startGuards(guards[controlVoterCount:])
 	c.waitForStatus(func(status admin.Status) bool { return len(status.Models) == 3 })
