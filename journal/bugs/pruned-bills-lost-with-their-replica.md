@@ -10,6 +10,8 @@
   - A reader takes any that ends at a later segment, and skips the segments that it covers. So one replica's rollup serves a peer that has pruned less, and an archive without its oldest segments.
   - A backup copies it, and fails if a concurrent prune has moved it beyond the copied log.
   - A replica fetches it, and `pruned-tickets`, before it takes a peer's marker. It has a gap until then, so it is not promoted, and no other voter can be removed for it. A replica that lacks the file asks its peers each minute.
+  - Prunes of one directory take turns. In the soak of an independent tester (a model) of this fix, two at once failed on a missing file; from the code, each could also delete the other's rollup.
+- **Found again:** Another independent tester (a model) of the operator's tools showed the interrupted prune and the single replica on processes: 0 of 2,001 bills readable, and 10 of 10 `usage` commands failing. Both pass now.
 - **Other files:** The creation epoch, the lost ranges and the request IDs were already in both paths. `pruned-tickets` was only in backups. The cache secret costs only cached prompts.
 - **Not fixed:** The fetch is a new kind of stream, so it starts with cluster version 1. If every copy is already gone, later prunes still save no rollup, and now log that; those periods stay readable with `--archive`.
 - **Cost:** A pruned replica lists its segments and reads its rollup once a minute.

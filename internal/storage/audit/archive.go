@@ -203,6 +203,11 @@ func pruneShards(
 	dataDirectory, archiveDirectory string,
 	writeFile prunedFileWriter,
 ) (removedCount int, err error) {
+	lock, err := lockPrunes(ctx, dataDirectory)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { err = errors.Join(err, lock.Close()) }()
 	groups, err := checkArchive(ctx, dataDirectory, archiveDirectory)
 	if err != nil {
 		return 0, err

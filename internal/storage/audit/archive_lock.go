@@ -33,8 +33,22 @@ func lockArchive(ctx context.Context, archiveDirectory string) (io.Closer, error
 	if err != nil {
 		return nil, err
 	}
+	return lockFile(ctx, file, "audit archive")
+}
+
+// lockPrunes waits until no other process prunes dataDirectory. It locks the directory, which needs no free space.
+func lockPrunes(ctx context.Context, dataDirectory string) (io.Closer, error) {
+	directory, err := os.Open(dataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	return lockFile(ctx, directory, "audit prune")
+}
+
+// lockFile returns file once it has its lock, or closes it. command names the other holders.
+func lockFile(ctx context.Context, file *os.File, command string) (io.Closer, error) {
 	warning := time.AfterFunc(lockWarningDelay, func() {
-		slog.Warn("waiting for another 'audit archive' to release its lock; if it is paused, resume or stop it",
+		slog.Warn("waiting for another '"+command+"' to release its lock; if it is paused, resume or stop it",
 			"path", file.Name())
 	})
 	defer warning.Stop()

@@ -91,7 +91,8 @@ func savePrefixRollup(ctx context.Context, path string, archive *summaryFiles, l
 }
 
 // replacePrunedSummaries replaces the summaries of the entries that the replica at path has pruned with one prefix
-// rollup. It keeps the earlier prefix rollups unless it has saved that one.
+// rollup. It keeps the earlier prefix rollups unless it has saved that one, and the later ones, which the guard may have
+// just fetched for a peer's prune marker.
 func replacePrunedSummaries(ctx context.Context, path string, replica *wal.Reader, archive *summaryFiles) error {
 	files := newSummaryFiles(replica, path)
 	names, err := files.listNames()
@@ -102,7 +103,7 @@ func replacePrunedSummaries(ctx context.Context, path string, replica *wal.Reade
 	_, coveredIndex := files.readPrunedRollup()
 	for name := range names {
 		if first, _, err := parseSummaryName(name); err != nil || first > files.start.Index ||
-			parsePrefixEnd(name) != 0 && (coveredIndex == 0 || parsePrefixEnd(name) == coveredIndex) {
+			parsePrefixEnd(name) != 0 && parsePrefixEnd(name) >= coveredIndex {
 			continue
 		}
 		if err := os.Remove(filepath.Join(path, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {

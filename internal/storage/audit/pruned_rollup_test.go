@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/floorguard/floorguard/internal/storage/audit"
 	"github.com/floorguard/floorguard/internal/storage/wal"
@@ -61,6 +62,21 @@ func TestPruneAfterAnInterruptedOneKeepsTheEarlierBills(t *testing.T) {
 	require.NoError(t, err)
 	f.pruneSegments(t, f.data)
 	f.archiveAndPrune(t, f.data, f.data)
+	requireSameUsage(t, openDirectories(t, f.intact), openDirectories(t, f.data))
+}
+
+func TestConcurrentPrunesAllSucceedAndKeepTheBills(t *testing.T) {
+	f := newPruneFixture(t)
+	_, err := audit.Archive(t.Context(), f.data, f.archive)
+	require.NoError(t, err)
+	var prunes errgroup.Group
+	for range 4 {
+		prunes.Go(func() error {
+			_, err := audit.Prune(t.Context(), f.data, f.archive)
+			return err
+		})
+	}
+	require.NoError(t, prunes.Wait())
 	requireSameUsage(t, openDirectories(t, f.intact), openDirectories(t, f.data))
 }
 
