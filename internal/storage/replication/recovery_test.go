@@ -15,6 +15,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/storage/replication"
 	"github.com/floorguard/floorguard/internal/storage/wal"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 func flipBit(t *testing.T, path string, offset int) {
@@ -101,6 +102,32 @@ func TestSlowBulkTransferHappensOnce(t *testing.T) {
 	close(resumed)
 	c.waitForConvergence()
 	assert.EqualValues(t, 1, importCount.Load())
+}
+
+func TestBulkTransferOutlastsAChangeOfTheLeader(t *testing.T) {
+	knownbug.ExpectFailure(t, "transfers of the bulk data", func(t *testing.T) {
+		var importCount atomic.Int32
+		resumed := make(chan struct{})
+		c := startCluster(t, threeVoters, nil, func(config *replication.Config, machine *listMachine) {
+			useSmallSegments(config, machine)
+			machine.onImportBulk = func() {
+				importCount.Add(1)
+				<-resumed
+			}
+		})
+		c.commitValues(80)
+		c.startReplica(4)
+		require.NoError(t, c.callLeader(func(leader *replica) error { return leader.AddMember(t.Context(), 4, false) }))
+		c.waitUntil("the bulk transfer has begun", func() bool { return importCount.Load() > 0 })
+		require.NoError(t, c.callLeader(func(leader *replica) error { return leader.TransferLeadership(t.Context(), 0) }))
+		c.commitValues(1)
+		c.waitUntil("the new replica knows the new term", func() bool {
+			return c.getReachable(1, 4).GetStatus().Term == c.waitForLeader().GetStatus().Term
+		})
+		close(resumed)
+		c.waitForConvergence()
+		assert.EqualValues(t, 1, importCount.Load(), "transfers of the bulk data")
+	})
 }
 
 // A leader that is cut off in mid-transfer leaves its stream open until the idle timeout.
