@@ -91,8 +91,8 @@ func savePrefixRollup(ctx context.Context, path string, archive *summaryFiles, l
 }
 
 // replacePrunedSummaries replaces the summaries of the entries that the replica at path has pruned with one prefix
-// rollup. It keeps the earlier prefix rollups unless it has saved that one, and the later ones, which the guard may have
-// just fetched for a peer's prune marker.
+// rollup. It keeps the earlier prefix rollups unless it has saved that one, and the later ones, which the guard may
+// have just fetched for a peer's prune marker.
 func replacePrunedSummaries(ctx context.Context, path string, replica *wal.Reader, archive *summaryFiles) error {
 	files := newSummaryFiles(replica, path)
 	names, err := files.listNames()
