@@ -186,3 +186,32 @@ func BenchmarkChecksAtTheContractLimit(b *testing.B) {
 		})
 	}
 }
+
+func TestManyPeriodsNearTheLimitsBlockNoChange(t *testing.T) {
+	const standingCount, bookingCount, firstStart = 10_000, 150, protocol.Window(1_900_000_000)
+	change := &catalog.Change{
+		Version: 1, Shards: []catalog.Shard{{}}, Settings: []catalog.Settings{catalog.DefaultSettings},
+		Models:       []catalog.Model{{ID: 1, Name: "sim", LiveWorkers: 1, LiveSlots: 1_000_000, LiveCapacityRPS: 20_000}},
+		PlansVersion: 1, Plans: catalog.Plans{{From: 1}}, ReplacesFutureContracts: true,
+	}
+	for index := range standingCount + bookingCount {
+		id := protocol.TenantID(index + 1)
+		change.Tenants = append(change.Tenants, catalog.Tenant{ID: id, Name: fmt.Sprint("t", index)})
+		contract := catalog.Contract{Tenant: id, Model: 1, FloorRPS: 1, Burst: 1, Deadline: 5 * time.Second}
+		if index < standingCount {
+			change.Plans[0].Contracts = append(change.Plans[0].Contracts, contract)
+			continue
+		}
+		contract.FloorRPS, contract.StartsAt = 5500, firstStart+protocol.Window(index)
+		if contract.EndsAt = contract.StartsAt + 1; index == standingCount+bookingCount-1 {
+			contract.FloorRPS = 9900 // It leaves the fewest slots.
+		}
+		change.FutureContracts = append(change.FutureContracts, contract)
+	}
+	current := new(catalog.Catalog).Apply(change)
+	require.Empty(t, listRefusableContracts(current))
+	mustApplyFile(t, current, formatContracts("floor_rps: 2, deadline_ms: 5000"), false)
+	_, err := applyFile(t, current, formatContracts("floor_rps: 2, deadline_ms: 5000, max_concurrency: 200"), false)
+	require.ErrorContains(t, err, "max_concurrency is 200")
+	require.ErrorContains(t, err, (firstStart + standingCount + bookingCount - 1).ToBound().Format(time.RFC3339))
+}

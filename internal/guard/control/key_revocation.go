@@ -40,8 +40,9 @@ func (l *Leader) findDeletedTenants(current *catalog.Catalog) {
 	}
 }
 
+// revokeKeysOfDeletedTenants skips the change of a command, whose admin token the audit log would name as the cause.
 func (l *Leader) revokeKeysOfDeletedTenants(change *catalog.Change) {
-	if current := l.catalog; l.nextUncheckedKey != 0 {
+	if current := l.catalog; l.nextUncheckedKey != 0 && change.Actor == 0 {
 		l.RunUnlocked(func() { l.nextUncheckedKey = revokeKeys(current, change, l.nextUncheckedKey, current.IsRevoked) })
 	}
 }

@@ -92,12 +92,11 @@ func addStartTime(err error, window, from protocol.Window) error {
 	return fmt.Errorf("from %s, %w", window.Start().UTC().Format(time.RFC3339), err)
 }
 
-// maxVisitedContracts bounds the time for which a walk of the periods delays the next change, to about 0.3 s.
-const maxVisitedContracts = 4_000_000
+// maxVisitedContracts bounds the time for which a walk of the periods delays the next change, to about 0.2 s.
+const maxVisitedContracts = 2_000_000
 
-var errTooManyPeriods = errors.New(
-	"too many periods with different contracts are near the limits to check them all; " +
-		"let contracts share their starts_at and ends_at, or add workers")
+// errTooManyPeriods ends a walk at maxVisitedContracts.
+var errTooManyPeriods = errors.New("too many periods")
 
 // periodRange has the contracts, before and after a change, that are in force in any of consecutive periods.
 type periodRange struct {
@@ -106,24 +105,57 @@ type periodRange struct {
 	before, after []catalog.Contract
 }
 
-// newPeriodRange returns all periods from the window from on. It omits those in which only unchanged contracts have
-// ended, since the one before has the same changes and more load.
+// newPeriodRange returns the periods from the window from on, between the first start and the last end of a changed
+// contract. It omits those in which only unchanged contracts have ended, since the one before has more load.
 func newPeriodRange(before, after []catalog.Contract, from protocol.Window) periodRange {
-	starts := []protocol.Window{from}
+	var starts []protocol.Window
+	first, end := catalog.NoWindow, from
+	for earlier, later := range (&catalog.Plan{Contracts: after}).Changes(&catalog.Plan{Contracts: before}) {
+		for _, contract := range [...]*catalog.Contract{earlier, later} {
+			if contract == nil {
+				continue
+			}
+			first, end = min(first, max(contract.StartsAt, from)), max(end, cmp.Or(contract.EndsAt, catalog.NoWindow))
+			if max(contract.StartsAt, contract.EndsAt) > from {
+				starts = append(starts, contract.StartsAt, contract.EndsAt)
+			}
+		}
+	}
 	for index := range after {
 		if after[index].StartsAt > from {
 			starts = append(starts, after[index].StartsAt)
 		}
 	}
-	for earlier, later := range (&catalog.Plan{Contracts: after}).Changes(&catalog.Plan{Contracts: before}) {
-		for _, contract := range []*catalog.Contract{earlier, later} {
-			if contract != nil && max(contract.StartsAt, contract.EndsAt) > from {
-				starts = append(starts, max(contract.StartsAt, from), max(contract.EndsAt, from))
-			}
-		}
-	}
+	starts = slices.DeleteFunc(starts, func(start protocol.Window) bool { return start <= first || start >= end })
+	starts = append(starts, min(first, end))
 	slices.Sort(starts)
 	return periodRange{before: before, after: after}.selectPeriods(slices.Compact(starts))
+}
+
+// listPeaks returns the first period of r, and those with the highest sums of floors, bursts and concurrencies.
+func (r periodRange) listPeaks(model *catalog.Model) []protocol.Window {
+	peaks := []protocol.Window{r.starts[0]}
+	for _, getLoad := range []func(*catalog.Contract) uint64{
+		func(contract *catalog.Contract) uint64 { return model.EstimateRPS(contract.GetFloor()) },
+		func(contract *catalog.Contract) uint64 { return uint64(contract.Burst) },
+		func(contract *catalog.Contract) uint64 { return uint64(contract.MaxConcurrency) },
+	} {
+		changes := make([]int64, len(r.starts)+1)
+		for index := range r.after {
+			contract := &r.after[index]
+			first, _ := slices.BinarySearch(r.starts, contract.StartsAt)
+			end, _ := slices.BinarySearch(r.starts, cmp.Or(contract.EndsAt, catalog.NoWindow))
+			load := int64(getLoad(contract))
+			changes[first] += load
+			changes[end] -= load
+		}
+		for index := range r.starts {
+			changes[index+1] += changes[index]
+		}
+		peaks = append(peaks, r.starts[slices.Index(changes, slices.Max(changes[:len(r.starts)]))])
+	}
+	slices.Sort(peaks)
+	return slices.Compact(peaks)
 }
 
 func (r periodRange) selectPeriods(starts []protocol.Window) periodRange {
@@ -158,7 +190,8 @@ func (r periodRange) walk(visitedCount *int, visit func(periodRange) (isDone boo
 type PeriodCheck func(model *catalog.Model, before, after []catalog.Contract) error
 
 // CheckPeriods applies check to each model, in each period in which the catalogs differ. It skips a period with a
-// shortfall, in which the model's usual capacity is unknown.
+// shortfall, in which the model's usual capacity is unknown. Past maxVisitedContracts it checks only the peaks: a
+// refusal would also block every change that lowers the load.
 func CheckPeriods(before, after *catalog.Catalog, check PeriodCheck) error {
 	from, visitedCount := after.Plans.GetLatest().From, 0
 	earlier, later := catalog.GroupByModel(before.ListContracts()), catalog.GroupByModel(after.ListContracts())
@@ -167,20 +200,25 @@ func CheckPeriods(before, after *catalog.Catalog, check PeriodCheck) error {
 		if len(later[model.ID]) == 0 {
 			continue
 		}
-		err := newPeriodRange(earlier[model.ID], later[model.ID], from).walk(&visitedCount,
-			func(r periodRange) (isDone bool, err error) {
-				switch {
-				case slices.Equal(r.before, r.after) || isShortThroughout(model, r):
-					return true, nil
-				case len(r.starts) == 1:
-					return true, addStartTime(check(model, r.before, r.after), r.starts[0], from)
-				}
-				return catalog.SumFloors(r.after)[model.ID].Fits(model.GetCapacity()) && check(model, nil, r.after) == nil, nil
-			})
-		if errors.Is(err, errTooManyPeriods) {
-			return fmt.Errorf("model %q: %w", model.Name, err)
-		} else if err != nil {
+		visit := func(r periodRange) (isDone bool, err error) {
+			switch {
+			case slices.Equal(r.before, r.after) || isShortThroughout(model, r):
+				return true, nil
+			case len(r.starts) == 1:
+				return true, addStartTime(check(model, r.before, r.after), r.starts[0], from)
+			}
+			return catalog.SumFloors(r.after)[model.ID].Fits(model.GetCapacity()) && check(model, nil, r.after) == nil, nil
+		}
+		periods := newPeriodRange(earlier[model.ID], later[model.ID], from)
+		if err := periods.walk(&visitedCount, visit); err == nil {
+			continue
+		} else if !errors.Is(err, errTooManyPeriods) {
 			return err
+		}
+		for _, peak := range periods.listPeaks(model) {
+			if _, err := visit(periods.selectPeriods([]protocol.Window{peak})); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
