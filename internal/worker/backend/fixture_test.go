@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -92,6 +93,7 @@ const probeRoute = "probe"
 
 // startMock serves handler for tenants' requests. Unless routes replaces them, /health and probes succeed.
 func startMock(t *testing.T, handler http.HandlerFunc, routes map[string]http.HandlerFunc) Config {
+	routes = maps.Clone(routes) // The caller may change them for its next mock.
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		isProbe := request.Header.Get("Floorguard-Probe") != ""
 		switch route := routes[request.URL.Path]; {
