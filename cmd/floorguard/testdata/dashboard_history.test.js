@@ -183,6 +183,7 @@ await test("the live chart has no more refusals in a second than the clients can
 
 await test("a search replaces the selected tenant", async () => {
   await page.getByRole("button", { name: "acme", exact: true }).click();
+  await waitForText("#contract-title", "acme / sim");
   await page.getByLabel("Filter contracts").fill("tokens");
   await waitForText("#contract-title", "tokens / sim");
 });

@@ -167,7 +167,7 @@ func (h *historyRecorder) buildHistory(now protocol.Time, rangeName string, tena
 }
 
 func convertInterval(interval *stats.Interval, tenant *catalog.Tenant) HistoryInterval {
-	converted := HistoryInterval{Start: int64(interval.Start.Window()), Seconds: interval.GetDuration().Seconds(),
+	converted := HistoryInterval{Start: int64(interval.Start.Window()), Seconds: interval.Duration.Seconds(),
 		Total: interval.Total, Latency: map[string][]uint64{}}
 	if tenant != nil {
 		if counts, isKept := interval.Tenants[tenant.ID]; isKept || !interval.IsTruncated {

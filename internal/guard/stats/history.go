@@ -44,19 +44,15 @@ func (c *TenantCounts) getOfferedCount() uint64 { return c.Assured + c.BestEffor
 // Interval is the counts of one shard in a part of its log.
 type Interval struct {
 	Start protocol.Time
-	// Windows are those from Start on that have been sampled.
-	Windows coverage.Range
-	Total   TenantCounts
+	// Windows span those from Start on that have been sampled. Duration omits any of them that a snapshot skipped.
+	Windows  coverage.Range
+	Duration time.Duration
+	Total    TenantCounts
 	// Latency is by class, as in RequestCounts.
 	Latency [2]Histogram
 	Tenants map[protocol.TenantID]TenantCounts
 	// IsTruncated is set if Tenants omits one with requests.
 	IsTruncated bool
-}
-
-// GetDuration returns the cluster time that the counts cover.
-func (i *Interval) GetDuration() time.Duration {
-	return time.Duration(i.Windows.Last-i.Windows.First+1) * time.Second
 }
 
 func addCounts(byTenant map[protocol.TenantID]TenantCounts, tenant protocol.TenantID, added TenantCounts) {
@@ -106,7 +102,9 @@ func (h *History) AddSample(sample *Sample) {
 				Tenants: map[protocol.TenantID]TenantCounts{},
 			})
 		}
-		h.Intervals[len(h.Intervals)-1].Windows.Last = min(start+stepWindows-1, windows.Last)
+		last := &h.Intervals[len(h.Intervals)-1]
+		last.Windows.Last = min(start+stepWindows-1, windows.Last)
+		last.Duration += time.Duration(last.Windows.Last-max(start, windows.First)+1) * time.Second
 	}
 	for _, part := range sample.parts {
 		index, found := slices.BinarySearchFunc(h.Intervals, h.getStart(part.first).Start(),

@@ -67,7 +67,7 @@ func TestHistoryCountsEachRequestOnceAndKeepsTheLastIntervals(t *testing.T) {
 	}, first.Tenants)
 	require.EqualValues(t, 10, first.Total.Refused)
 	require.EqualValues(t, 1, first.Latency[protocol.Assured].Buckets[0])
-	require.Equal(t, 20*time.Second, first.GetDuration(), "later windows may still get admissions")
+	require.Equal(t, 20*time.Second, first.Duration, "later windows may still get admissions")
 
 	r.runUntil(start + 26 + 30*stats.IntervalCount)
 	require.Len(t, history.Intervals, stats.IntervalCount)
@@ -99,7 +99,7 @@ func TestHistoryMarksASilentGatewayAndOmittedTenants(t *testing.T) {
 func TestFirstSampleOfANewShardStartsAtItsFirstEntry(t *testing.T) {
 	r := newRecorder(t) // A new guard has no StartTime, and an empty ledger no time.
 	r.runUntil(start + 15)
-	require.Equal(t, 10*time.Second, r.history.Intervals[0].GetDuration())
+	require.Equal(t, 10*time.Second, r.history.Intervals[0].Duration)
 	require.Zero(t, r.incidents.Since)
 }
 
@@ -141,7 +141,7 @@ func TestCountsOfAnOutageOfTheLogKeepTheirWindows(t *testing.T) {
 		{Refused: 50, FloorMissed: 45, FloorUnknown: 5}, {Refused: 150, FloorMissed: 150}, {Refused: 65, FloorMissed: 65},
 	} {
 		require.Equal(t, expected, r.history.Intervals[index].Total)
-		require.Equal(t, r.history.Step, r.history.Intervals[index].GetDuration())
+		require.Equal(t, r.history.Step, r.history.Intervals[index].Duration)
 	}
 	missed := newIncident(stats.MissFloor, start+21, start+72, 260)
 	missed.IsIncomplete = true
@@ -189,4 +189,14 @@ func TestFullIncidentLogKeepsTheNewest(t *testing.T) {
 	}
 	require.Len(t, r.listIncidents(), stats.MaxIncidentCount)
 	require.Equal(t, start+11, r.incidents.Since)
+}
+
+func TestWindowsThatASnapshotSkipsLowerNoRate(t *testing.T) {
+	r := newRecorder(t)
+	r.runUntil(start + 10)
+	r.advance(10 * time.Second)
+	r.counts.Reset(r.state)
+	r.runUntil(start + 40)
+	require.Equal(t, 15*time.Second, r.history.Intervals[0].Duration)
+	require.True(t, r.incidents.HasGap(start+12, start+12))
 }
