@@ -46,8 +46,8 @@ func startSlowProxy(t *testing.T, target string) string {
 	return listener.Addr().String()
 }
 
-// The tenants' names take 3 s on the link, and the pongs wait behind them.
-func TestGatewayStartsOverASlowLinkToTheGuards(t *testing.T) {
+// startClusterWithLargeCatalog returns a cluster whose tenants' names take 3 s through startSlowProxy.
+func startClusterWithLargeCatalog(t *testing.T) *cluster {
 	c := startCluster(t, devcluster.Options{Guards: 1, Gateways: 1, Workers: 1})
 	tenants := []byte("tenants:\n")
 	for index := range 1000 {
@@ -56,6 +56,12 @@ func TestGatewayStartsOverASlowLinkToTheGuards(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "tenants.yaml")
 	require.NoError(t, os.WriteFile(file, tenants, 0o600))
 	c.runCommand(t, "apply", "-f", file)
+	return c
+}
+
+// The pongs wait behind the catalog.
+func TestGatewayStartsOverASlowLinkToTheGuards(t *testing.T) {
+	c := startClusterWithLargeCatalog(t)
 	argv := slices.Clone(c.getNode(t, "gateway-1").Argv)
 	guardsIndex := slices.Index(argv, "--guards") + 1
 	argv[guardsIndex] = startSlowProxy(t, argv[guardsIndex])
