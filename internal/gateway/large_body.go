@@ -82,7 +82,7 @@ func (x *exchange) ScheduleBody(byteCount int) httpserver.BodySchedule {
 	case x.inFloor && x.account.largeBodies.takeImmediateRead(g.getClusterTime().Window(), x.account.floorRPS.Load()):
 	case x.inFloor && !x.IsBestEffortByHead():
 		x.isUncertain = true
-		x.large.Task, x.large.TurnTimeout = g.loop.NewTask(eventloop.PriorityNormal, key), uncertainTurnTimeout
+		x.large.Task, x.large.TurnTimeout = g.loop.NewTask(eventloop.PriorityUpload, key), uncertainTurnTimeout
 	default:
 		x.large.IsThrottled = true
 		x.large.Task, x.large.TurnTimeout = g.loop.NewTask(eventloop.PriorityBulk, key), g.config.DecisionTimeout

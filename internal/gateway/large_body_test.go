@@ -3,6 +3,8 @@ package gateway
 import (
 	"runtime"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -52,7 +54,7 @@ func TestWaitForATurnCountsTowardsTheRequestsTime(t *testing.T) {
 	owner.largeBodies.uncoveredScore = maxUncoveredScore
 	x := scheduleContractBody(t, g, owner)
 
-	running := g.loop.NewTask(eventloop.PriorityNormal, nil)
+	running := g.loop.NewTask(eventloop.PriorityUpload, nil)
 	running.BeginTurn()
 	require.False(t, x.large.Task.BeginTurnWithin(turnTime))
 	running.EndTurn()
@@ -63,4 +65,35 @@ func TestWaitForATurnCountsTowardsTheRequestsTime(t *testing.T) {
 
 	x.headArrival = time.Hour - turnTime/2
 	require.Equal(t, x.headArrival, x.adjustArrival(time.Hour), "no request arrives before its head")
+}
+
+func TestUncertainBodyPassesTheHandshakesOfManyAddresses(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // There is then one turn at a time.
+	g := startTestGateway(t, 2<<30)
+	owner := g.addContracts(1, 1)[0]
+	owner.largeBodies.uncoveredScore = maxUncoveredScore
+	var handshakes, started sync.WaitGroup
+	var turnCount atomic.Int64
+	const addressCount = 200
+	running := g.loop.NewTask(eventloop.PriorityNormal, nil)
+	running.BeginTurn()
+	started.Add(addressCount)
+	for address := range addressCount {
+		handshakes.Go(func() {
+			task := g.loop.NewTask(eventloop.PriorityNormal, address)
+			started.Done()
+			task.BeginTurn()
+			turnCount.Add(1)
+			time.Sleep(time.Millisecond)
+			task.EndTurn()
+		})
+	}
+	started.Wait()
+	x := scheduleContractBody(t, g, owner)
+	running.EndTurn()
+	x.large.Task.BeginTurn()
+	earlierCount := turnCount.Load()
+	x.endTurn()
+	handshakes.Wait()
+	require.Less(t, earlierCount, int64(addressCount*3/4))
 }

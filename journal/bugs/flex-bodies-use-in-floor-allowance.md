@@ -6,7 +6,8 @@
 - **Fix:** A body that may be in-floor never sleeps. Beyond the window's count, or if the tenant's recent bodies were mostly not covered by a contract, it is read in [turns](tls-handshake-collapse.md),
   with a queue for each size. One that proves not to be covered moves to the best-effort memory, and is throttled then. The wait for turns moves the request's arrival back, but not before its head.
   Both loads then had no failed or late request, and the `flex` rate stayed at 75 a second.
+- **What failed:** At first those bodies shared a rotation with the handshakes. An independent tester (a model) saw 8 to 22% of them late behind those of 200 addresses. They now have a class of their own.
 - **Not chosen:** to look for `service_tier` in the start of the body. It can follow the messages, and a body often arrives apart from its head.
 - **Cost:** The gateway reads a `flex` body before it refuses it, in processor time that nothing else needs: its core was 94% busy under the 400 clients.
   A tenant with several contracts, or a token floor, is not throttled for bodies beyond a floor, because no head shows that.
-- **Tests:** `TestOwnFlexBodiesKeepNoInFloorBodyWaiting`, `TestFlexBodiesLeaveTheInFloorLaneAndLoseTheImmediateRead`, `TestWaitForATurnCountsTowardsTheRequestsTime`, `TestUncertainBodiesLeaveRoomForSmallerOnes`.
+- **Tests:** `TestOwnFlexBodiesKeepNoInFloorBodyWaiting`, `TestFlexBodiesLeaveTheInFloorLaneAndLoseTheImmediateRead`, `TestUncertainBodyPassesTheHandshakesOfManyAddresses`, `TestWaitForATurnCountsTowardsTheRequestsTime`, `TestUncertainBodiesLeaveRoomForSmallerOnes`.

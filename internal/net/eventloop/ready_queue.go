@@ -22,6 +22,8 @@ const (
 	PriorityPreferred
 	PriorityNormal
 	PriorityLow
+	// PriorityUpload is for the tasks of large bodies that may have a deadline. No handshake shares their rotation.
+	PriorityUpload
 	priorityCount
 )
 
@@ -37,7 +39,9 @@ const (
 
 // backlogDivisors reduce the shares of a round that leaves PriorityPreferred sockets waiting. With equal shares, a
 // flood would take half of the loop. With none, it would starve the new connections of preferred clients.
-var backlogDivisors = [priorityCount]int{PriorityBulk: 1, PriorityPreferred: 1, PriorityNormal: 8, PriorityLow: 16}
+var backlogDivisors = [priorityCount]int{
+	PriorityBulk: 1, PriorityPreferred: 1, PriorityNormal: 8, PriorityLow: 16, PriorityUpload: 1,
+}
 
 // SetPriority applies from the socket's next event.
 func (s *Socket) SetPriority(priority Priority) { s.priority.Store(int32(priority)) }

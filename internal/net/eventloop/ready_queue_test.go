@@ -66,5 +66,5 @@ func TestPreferredBacklogGetsMostOfEachRound(t *testing.T) {
 	for _, socket := range ready {
 		counts[socket.priority.Load()]++
 	}
-	require.Equal(t, []int{64, 8, 4}, counts[PriorityPreferred:])
+	require.Equal(t, []int{64, 8, 4}, counts[PriorityPreferred:PriorityLow+1])
 }
