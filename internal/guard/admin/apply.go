@@ -71,8 +71,21 @@ func (s *server) buildApplyResult(
 	before, after = control.RemoveBoundaryPlans(before, after.Time), control.RemoveBoundaryPlans(after, after.Time)
 	warnings := append(listWarnings(body, after), listModelWarnings(before, after)...)
 	return ApplyResult{Changes: listChanges(before, after), Warnings: warnings,
-		EffectiveWindow: int64(after.Plans.GetLatest().From), Time: after.Time.UTC(),
+		EffectiveWindow: int64(findEffectiveWindow(before, after)), Time: after.Time.UTC(),
 		ZoneReport: s.reportZones(ctx, r, after)}
+}
+
+// findEffectiveWindow returns the first coming window whose contracts have other terms than before or, without one,
+// that of the latest plan.
+func findEffectiveWindow(before, after *catalog.Catalog) protocol.Window {
+	for _, plan := range after.Plans[after.Plans.FindIndex(after.Time.Window())+1:] {
+		for earlier, later := range plan.Changes(before.Plans.FindPlan(plan.From)) {
+			if !slices.Equal(listContractFields(earlier), listContractFields(later)) {
+				return plan.From
+			}
+		}
+	}
+	return after.Plans.GetLatest().From
 }
 
 func buildApplyCommand(body ApplyRequest, gateways []guard.GatewayContact) (control.Command, error) {

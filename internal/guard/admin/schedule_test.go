@@ -215,3 +215,13 @@ func TestManyPeriodsNearTheLimitsBlockNoChange(t *testing.T) {
 	require.ErrorContains(t, err, "max_concurrency is 200")
 	require.ErrorContains(t, err, (firstStart + standingCount + bookingCount - 1).ToBound().Format(time.RFC3339))
 }
+
+func TestEffectiveWindowIsThatOfTheChangeAndNotOfALaterStart(t *testing.T) {
+	const now = protocol.Window(1_799_364_000) // as in applyFile
+	before := newCatalogWithZones()
+	after := mustApplyFile(t, before, formatContracts("floor_rps: 1, deadline_ms: 500",
+		"floor_rps: 1, deadline_ms: 500, starts_at: "+(now+2).ToBound().Format(time.RFC3339)), false)
+	require.Equal(t, now+2, after.Plans.GetLatest().From)
+	require.Equal(t, now+1, findEffectiveWindow(before, after))
+	require.Equal(t, now+2, findEffectiveWindow(after, after), "a repeated apply waits for the newest contracts")
+}
