@@ -7,6 +7,7 @@
 - **Fix.** The collector keeps counts in slices of 5 s by the request's arrival, as `report` does, and a sample takes only slices that can get no more admissions. Counts that come later are added to their own interval.
   Each guard keeps runs of misses with their first and last window, apart for missed floors, unknown floors and late requests; the threshold is each contract's own. A window's completeness is checked again for 128 s, so it changes when a gateway delivers its counts.
 - **Rejected.** Taking the conforming requests that *ended* since the last sample as the threshold's denominator: they are of other windows than the misses. Drawing an interval with unknown floors as a gap: one flooding token contract would hide every other's misses for good, so they are a series of their own.
-- **Cost.** A decision and a completion each select a slice, which is one comparison. A sample no longer scans 128 windows of every contract. Counts appear after 5 to 20 s, as before. The answer of `/v1/history` has no `missed_tenants`; its events name them.
+- **Cost.** Applying a request's three records took 0.96 to 1.11 µs, against 0.95 to 1.23 before, in five alternated runs on a busy machine. With 50,000 contracts a sample holds the log for 7 to 10 ms in every 5 s, against 27 to 34 ms in every 10 s. Counts appear after 5 to 20 s, as before. The answer of `/v1/history` has no `missed_tenants`; its events name them.
   Refusals of an outage's windows that are over 128 s old at its end stay incomplete, as in `status`.
 - **Test.** `TestDashboardHistoryEqualsTheReport` pauses the worker, and then two guards across the end of an interval, and compares Chromium's events and each interval with `report`. `internal/guard/stats/history_test.go` has the same in virtual time.
+  With two of three guards killed for 20 s under 70 requests/s, the events had the 1,295 missed floors, 69 unknown ones and 55 late or failed requests of `report`.
