@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path"
 	"path/filepath"
@@ -356,7 +357,11 @@ func (a *agent) maintainStores(ctx context.Context) {
 	if a.stores.local != nil {
 		a.loadAllResults()
 	}
-	for nextSweep := time.Now(); ctx.Err() == nil; wait.Sleep(ctx, time.Second) {
+	nextSweep := time.Now()
+	if a.config.UsesDefaultDataDirectory { // All the machine's processes share it, and each sweep lists them all.
+		nextSweep = nextSweep.Add((resultstore.MaxSweepInterval + rand.N(resultstore.MaxSweepInterval)) / 2)
+	}
+	for ; ctx.Err() == nil; wait.Sleep(ctx, time.Second) {
 		var oldest protocol.Window
 		a.Update(func(_ protocol.Time, host *core.Host) { oldest = host.OldestResultWindow })
 		a.prepareStore()
