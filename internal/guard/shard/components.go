@@ -83,6 +83,7 @@ func (l *Leader) resetVolatileState() {
 	l.reviewer = reviewer{
 		shard: l.config.Shard, step: &l.step, ledger: l.ledger, log: &l.log, scheduler: l.scheduler,
 		tickets: &l.tickets, workers: &l.workers, assigner: &l.assigner, holders: &l.holders, outages: &l.outages,
+		deferredByAccount: map[uint32][]protocol.DecisionID{},
 	}
 	l.holds = holdHandler{
 		step: &l.step, admitter: l.admitter, log: &l.log, sessions: &l.sessions, tickets: &l.tickets,

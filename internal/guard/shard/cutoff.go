@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -110,10 +109,11 @@ func (s *session) recordFailure(
 func (r *reviewer) enqueueOrDefer(open *ticket) {
 	index := slices.IndexFunc(open.holders, func(h holder) bool { return !h.session.isCutOff(open.model, r.step.elapsed) })
 	if index < 0 {
-		open.deferredAt = cmp.Or(open.deferredAt, r.step.elapsed)
+		if open.deferredAt == 0 {
+			r.recordDeferral(open)
+		}
 		failures := open.holders[0].session.findFailures(open.model, r.step.elapsed)
-		if r.step.elapsed-open.deferredAt >= maxDeferralTime ||
-			r.step.elapsed < failures.trialAt && r.isNearMaxConcurrency(open) {
+		if r.step.elapsed-open.deferredAt >= maxDeferralTime {
 			r.assigner.failTicket(open, protocol.CodeTimeout)
 			return
 		} else if r.step.elapsed < failures.trialAt {
@@ -128,11 +128,28 @@ func (r *reviewer) enqueueOrDefer(open *ticket) {
 	r.scheduler.call(func(scheduler Scheduler, now protocol.Time) { scheduler.Enqueue(now, open.job) })
 }
 
-// isNearMaxConcurrency reports whether the ticket counts toward a max_concurrency of which over half is used.
-// Deferring it could then take the floor from the contract's requests on other gateways.
-func (r *reviewer) isNearMaxConcurrency(open *ticket) bool {
-	state := r.tickets.getState(open)
-	contract := r.ledger.GetContract(state.Account, r.step.now.Window())
-	return state.Class == protocol.Assured && contract != nil && contract.MaxConcurrency != 0 &&
-		2*r.ledger.GetAccounts()[state.Account].OpenAssuredCount > contract.MaxConcurrency
+func (r *reviewer) recordDeferral(open *ticket) {
+	open.deferredAt = r.step.elapsed
+	if state := r.tickets.getState(open); state.Class == protocol.Assured {
+		deferred := r.deferredByAccount[state.Account]
+		for len(deferred) > 0 && r.tickets.find(deferred[0]) == nil {
+			deferred = deferred[1:]
+		}
+		r.deferredByAccount[state.Account] = append(deferred, state.ID)
+	}
+}
+
+// failDeferredTicket fails the account's oldest assured ticket that is still deferred, and reports whether it had one.
+// Such tickets would otherwise keep the max_concurrency from the contract's requests on other gateways.
+func (r *reviewer) failDeferredTicket(account uint32) bool {
+	for _, id := range r.deferredByAccount[account] {
+		if open := r.tickets.find(id); open != nil && open.assignment == 0 && !open.queued &&
+			!slices.ContainsFunc(open.holders, func(h holder) bool { return !h.session.isCutOff(open.model, r.step.elapsed) }) {
+			r.assigner.failTicket(open, protocol.CodeTimeout)
+			return true
+		}
+	}
+	r.deferredByAccount[account] = slices.DeleteFunc(r.deferredByAccount[account],
+		func(id protocol.DecisionID) bool { return r.tickets.find(id) == nil })
+	return false
 }

@@ -139,9 +139,13 @@ func TestCutOffGatewayDoesNotExhaustMaxConcurrency(t *testing.T) {
 	contract := r.catalog.Plans[0].Contracts[0]
 	contract.MaxConcurrency = 4
 	r.changeCatalog(catalog.Change{PlansVersion: 2, Plans: catalog.Plans{{Contracts: []catalog.Contract{contract}}}})
-	r.offerRequests(3)
-	require.LessOrEqual(t, r.committed.GetAccounts()[0].OpenAssuredCount, contract.MaxConcurrency/2)
-	for _, outcome := range r.outcomes {
-		require.True(t, outcome.FreesRequestID())
+	r.offerRequests(2)
+	require.Empty(t, r.outcomes, "no ticket fails while no other request needs its share")
+	require.Equal(t, contract.MaxConcurrency, r.committed.GetAccounts()[0].OpenAssuredCount)
+	updates := r.send(healthyGateway, protocol.ShardRequest{Attempts: []protocol.Attempt{r.newAttempt("healthy")}})
+	require.Len(t, updates, 2)
+	for _, update := range updates {
+		require.Equal(t, protocol.Assured, update.Class)
+		require.Equal(t, update.Handle != r.lastHandle, update.Outcome.FreesRequestID())
 	}
 }

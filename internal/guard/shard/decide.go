@@ -116,6 +116,12 @@ func (d *decider) handleAttempt(from *session, batch *Batch, index int) {
 		return
 	}
 	result := d.admitter.Decide(attempt, prior)
+	if result.FloorStatus.Entitlement == ledger.AboveConcurrency && !from.isCutOff(attempt.Model, d.step.elapsed) {
+		if d.drainBlocks(); d.holds.reviewer.failDeferredTicket(result.FloorStatus.Account) {
+			prior = d.admitter.FindPrior(keyed.key, archived)
+			result = d.admitter.Decide(attempt, prior)
+		}
+	}
 	if result.Duplicate || result.Class != protocol.Assured && result.FloorStatus.Entitlement != ledger.AboveFloor {
 		d.countUnscheduled(batch, index)
 	}

@@ -53,6 +53,9 @@ type reviewer struct {
 	holders   *holderReviewer
 	outages   *outageTracker
 
+	// deferredByAccount has the assured tickets that were deferred, oldest first. It may have closed ones.
+	deferredByAccount map[uint32][]protocol.DecisionID
+
 	sweepIndex int // of the next ticket that the sweep reviews
 	// pendingReviews has the tickets for reviewPendingTickets, with repetitions.
 	pendingReviews []protocol.DecisionID
