@@ -25,17 +25,17 @@ type tlsFixture struct {
 	signatureCount atomic.Int64
 }
 
-func startTLSServer(t *testing.T, maxConnections int) *tlsFixture {
+func startTLSServer(t *testing.T, maxConnections int, options ...func(*Server)) *tlsFixture {
 	source := httptest.NewTLSServer(nil) // only for its certificate, and a client that trusts it
 	t.Cleanup(source.Close)
 	f := &tlsFixture{clientConfig: source.Client().Transport.(*http.Transport).TLSClientConfig.Clone()}
 	f.clientConfig.ServerName = "example.com"
-	f.fixture = startServerWithLimit(t, time.Minute, maxConnections, func(s *Server) {
+	f.fixture = startServerWithLimit(t, time.Minute, maxConnections, append(options, func(s *Server) {
 		s.TLS = &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 			f.signatureCount.Add(1)
 			return &source.TLS.Certificates[0], nil
 		}}
-	})
+	})...)
 	return f
 }
 
