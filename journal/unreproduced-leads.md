@@ -30,3 +30,25 @@ These were seen once by a tester (a model), or come from reading the code.
 
 - A change of the workers' mix changes the shares, and may demote streams until they fit again.
 - llama.cpp ends a chat stream with an error once its output is invalid UTF-8, which a `logit_bias` can cause. Output before that would be delivered and, as the billing rule says of a failure, not billed.
+
+## Leads of the testers of 0.4.1's first fixes
+
+These were seen by independent testers (models), and are not traced.
+
+- In histories whose client lagged on a starved machine, cancelled keyless HTTP/2 requests stayed billed, and tokens arrived after unbilled timeouts. A controlled test showed 0 of 200.
+  None of that tester's seven histories with TLS and faults passed its checker cleanly. None had a double run; the last had no violation of billing, but unexplained `guard_unavailable` and `result_unavailable`.
+- One overloaded run with faults and mixed releases admitted 5 requests of a floor that had just been raised to 7. Six lighter runs did not repeat it.
+- One soak with only graceful restarts had 13 unbilled `gateway_lost` within 2.3 s, at a load average of about 1,100. A second run was clean.
+- A keyless HTTP/2 client that grants no window, and then leaves, gets a credit for completed work. It receives no output.
+- Behind nginx, a keyless client that sends only TLS's `close_notify` is billed (4 of 4).
+- `TestDashboardFiguresEqualTheReport` failed once beside other load on its three cores.
+- A frozen watermark disk leaves `status` healthy.
+
+These come from reading the code.
+
+- In a long outage of the result store, open asynchronous tickets fill `max_concurrency`, and synchronous requests are refused.
+- A former shard's lagging follower can pass on an old count of open tickets. One silent cell pauses every result's retention.
+- A brief wrong clock step ends contracts and keys for good. `worker drain` ignores future contracts.
+- `shard remove` does not check the limit of 10,000 owners first, so over 5,000 tenants should fail midway.
+- A restore registers departed gateways again, so the SLA stays `unknown` until they are retired.
+- A model server's `/health` that turns to 404 counts as healthy, and one failed status request while a worker learns its server weakens the profile.
