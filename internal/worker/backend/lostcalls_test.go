@@ -191,10 +191,10 @@ func TestHangOfAFullServerWithoutCountersIsUnconfirmed(t *testing.T) {
 
 func TestDeadlockedLlamaCppIsNotTakenForAReloadingOne(t *testing.T) {
 	t.Parallel()
-	var server *engine
+	var isFrozen atomic.Bool // The mock reads it on goroutines that can precede the return of startSilentServer.
 	serveUnlessFrozen := func(page string) http.HandlerFunc {
 		return func(writer http.ResponseWriter, request *http.Request) {
-			if server.isFrozen.Load() {
+			if isFrozen.Load() {
 				<-request.Context().Done()
 			}
 			fmt.Fprint(writer, page)
@@ -205,6 +205,7 @@ func TestDeadlockedLlamaCppIsNotTakenForAReloadingOne(t *testing.T) {
 	})
 	f := startFixture(t, config, 2, 0)
 	server.isFrozen.Store(true)
+	isFrozen.Store(true)
 	for range 10 {
 		require.False(t, f.backend.isLlamaCppReloading(t.Context()))
 	}
