@@ -47,7 +47,6 @@ type Backend struct {
 	ollamaAliases sync.Map
 	// checkedAdapters has, by an adapter's name, the profile with which checkAdapter last passed.
 	checkedAdapters sync.Map
-	cacheReports    cacheReports
 
 	timings
 

@@ -179,9 +179,6 @@ func (b *Backend) sendUnaryProbe(ctx context.Context, p *profile) (document, err
 		return document{}, err
 	}
 	d, err := parseDocument(body)
-	if d.usage.Get("prompt_tokens_details.cached_tokens").Exists() {
-		b.cacheReports.addResponse(true)
-	}
 	return d, cmp.Or(err, p.checkResponseModel(&d))
 }
 

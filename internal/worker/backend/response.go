@@ -164,10 +164,7 @@ func (r *relay) buildCompletion(err error) (completion core.Completion) {
 		b.logger.Warn("backend request failed", "ticket", string(job.Ticket.AppendText(nil, job.Shard)), "error", err)
 	}
 	if completion.Tokens = r.getBilledTokens(); err != nil {
-		completion.Tokens = r.favourTenant(completion.Tokens)
-	}
-	if err == nil && r.request.endpoint.GetAPI().Generates() || r.firstToken != 0 {
-		b.cacheReports.addResponse(r.counter.hasCacheReport)
+		completion.Tokens = r.counter.markUnknownCache(completion.Tokens)
 	}
 	return completion
 }
@@ -384,5 +381,5 @@ func (r *relay) applyEmission(now protocol.Time, host *core.Host) {
 		r.backend.stopCall(now, c)
 	}
 	c.firstToken = r.firstToken
-	host.Emit(now, c.job, r.emission.event, r.favourTenant(r.counter.getTokens()))
+	host.Emit(now, c.job, r.emission.event, r.counter.markUnknownCache(r.counter.getTokens()))
 }

@@ -3,33 +3,24 @@ package backend
 import (
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"github.com/tidwall/gjson"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
-// runCancelledStream cancels a stream once the client has output, which the server follows with no end. Before it, the
-// server gives each of earlierResponses to a unary request.
-func runCancelledStream(t *testing.T, output string, hasEventUsage bool, earlierResponses ...string) protocol.Outcome {
+// runCancelledStream cancels a stream once the client has output, which the server follows with no end.
+func runCancelledStream(t *testing.T, output string, hasEventUsage bool) protocol.Outcome {
 	f := startFixture(t, startMock(t, func(writer http.ResponseWriter, request *http.Request) {
-		if reply := gjson.Get(readBody(request), "reply"); reply.Exists() {
-			writeFlushed(writer, reply.Raw)
-			return
-		}
+		readBody(request)
 		writeFlushed(writer, output)
 		<-request.Context().Done()
 	}, nil), 1, 0)
 	f.backend.profile.Store(&profile{hasEventUsage: hasEventUsage})
-	for _, response := range earlierResponses {
-		f.runChat(`{"reply":` + response + "}")
-	}
 	id := f.submitRequest(protocol.EndpointChatCompletions, `{"stream":true}`)
 	f.waitUntil("the whole output", func() bool {
 		return strings.Count(f.replies.Streams[id], "data: ") == strings.Count(output, "data: ")
@@ -74,10 +65,10 @@ func TestWithheldTextIsEstimatedOnce(t *testing.T) {
 	require.EqualValues(t, 3, runCancelledStream(t, output, false).CompletionTokens)
 }
 
-func TestUnknownCachedTokensFavourTheTenant(t *testing.T) {
+func TestStoppedStreamWithoutACachedCountIsEstimated(t *testing.T) {
 	const format = `data: {"choices":[{"delta":{"content":"a"}}],"usage":{"prompt_tokens":500,"completion_tokens":1%s}}`
 	for details, expected := range map[string]protocol.Outcome{
-		``: {CachedTokens: 500, Estimated: true},
+		``: {Estimated: true},
 		`,"prompt_tokens_details":{"cached_tokens":20}`: {CachedTokens: 20},
 	} {
 		outcome := runCancelledStream(t, fmt.Sprintf(format, details)+"\n\n", true)
@@ -86,37 +77,13 @@ func TestUnknownCachedTokensFavourTheTenant(t *testing.T) {
 	}
 }
 
-const (
-	uncountedEvent = `data: {"choices":[{"delta":{"content":"a"}}],"usage":{"prompt_tokens":500,"completion_tokens":1}}` +
-		"\n\n"
-	reportingBody = `{` + stopChoices + `,"usage":{"prompt_tokens":7,"prompt_tokens_details":{"cached_tokens":0}}}`
-)
-
-func TestStoppedStreamHasNoCachedTokensOnAServerThatReportsNone(t *testing.T) {
-	responses := slices.Repeat([]string{unaryBody}, minUnreportedResponses)
-	require.Zero(t, runCancelledStream(t, uncountedEvent, true, responses...).CachedTokens)
-	require.EqualValues(
-		t,
-		500,
-		runCancelledStream(t, uncountedEvent, true, append(responses, reportingBody)...).CachedTokens,
-	)
-}
-
-func TestProbesShowThatAServerReportsCachedTokens(t *testing.T) {
-	f := startFixture(t, startMock(t, serveText(unaryBody), map[string]http.HandlerFunc{
-		probeRoute: serveText(reportingBody),
-	}), 1, 0)
-	for range minUnreportedResponses {
-		f.runChat(`{}`)
-	}
-	require.True(t, f.backend.cacheReports.mayReport())
-}
-
-func TestStoppedStreamIsChargedForItsUncachedPrompt(t *testing.T) {
+// vLLM would report the 499 cached tokens only in the last event of a whole stream.
+func TestStoppedStreamIsNotChargedForItsCachedPrompt(t *testing.T) {
 	t.Parallel()
-	const reason = "a new prompt counts as cached"
+	const reason = "a cached prompt is charged as uncached"
 	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		require.Zero(t, runCancelledStream(t, uncountedEvent, true, reportingBody).CachedTokens, reason)
+		const event = `data: {"choices":[{"delta":{"content":"a"}}],"usage":{"prompt_tokens":500,"completion_tokens":1}}`
+		require.GreaterOrEqual(t, runCancelledStream(t, event+"\n\n", true).CachedTokens, uint32(499), reason)
 	})
 }
 

@@ -38,8 +38,6 @@ type tokenCounter struct {
 	choiceCount, expectedChoiceCount int64
 	// hasCachedCount says that cached is final for the current part. vLLM reports it only after the last token.
 	hasCachedCount bool
-	// hasCacheReport says that the latest usage stated cached tokens.
-	hasCacheReport bool
 	// sequences has each choice, and prompts the token counts of each prompt.
 	sequences indexedValues[sequenceCount]
 	prompts   indexedValues[promptCount]
@@ -130,6 +128,13 @@ func (t *tokenCounter) getTokens() core.Tokens {
 		tokens.Completion = uint32(min(t.contentTokens, int64(limit)))
 		tokens.IsEstimated = true
 	}
+	return tokens
+}
+
+// markUnknownCache takes the tokens of a response that has not ended. Its prompt counts as uncached until the server
+// says otherwise, or a tenant could exceed its token floor by stopping each stream.
+func (t *tokenCounter) markUnknownCache(tokens core.Tokens) core.Tokens {
+	tokens.IsEstimated = tokens.IsEstimated || !t.hasCachedCount
 	return tokens
 }
 
@@ -242,9 +247,6 @@ func (t *tokenCounter) addDocument(d *document) (summary documentSummary, err er
 		prompt = cached + readCount(d.timings, "prompt_n")
 		completion = readCount(d.timings, "predicted_n")
 	}
-	if d.usage.Exists() {
-		t.hasCacheReport = cached > 0 || strings.Contains(d.usage.Raw, `"cached_tokens"`)
-	}
 	switch {
 	case prompt == 0 && completion == 0:
 		// Ollama puts zero usage into each event of a text completion.
@@ -254,7 +256,7 @@ func (t *tokenCounter) addDocument(d *document) (summary documentSummary, err er
 	case p.hasEventUsage && t.request.isStream && summary.choiceCount == 1:
 		// vLLM and SGLang count each choice apart. Adding up another server's running totals would overcharge.
 		t.addSequenceReport(t.latestIndex, promptCount{prompt, cached}, completion)
-		t.hasCachedCount = t.hasCacheReport
+		t.hasCachedCount = cached > 0 || strings.Contains(d.usage.Raw, `"cached_tokens"`)
 		t.isPerChoice = t.isPerChoice || completion < t.contentTokens
 		isAmbiguous := !t.isPerChoice && t.completion > completion
 		t.runningTotal = core.Tokens{
