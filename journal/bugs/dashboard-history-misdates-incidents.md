@@ -11,3 +11,5 @@
   Refusals of an outage's windows that are over 128 s old at its end stay incomplete, as in `status`.
 - **Test.** `TestDashboardHistoryEqualsTheReport` pauses the worker, and then two guards across the end of an interval, and compares Chromium's events and each interval with `report`. `internal/guard/stats/history_test.go` has the same in virtual time.
   With two of three guards killed for 20 s under 70 requests/s, the events had the 1,295 missed floors, 69 unknown ones and 55 late or failed requests of `report`.
+- **Regression of that fix.** An independent tester (a model) of the late fixes found that a guard that led just after its restart sampled windows of the replayed log as new history.
+  `Collector.EndReplay` now marks the end of the replay when the guard becomes the leader. `TestGuardThatLeadsJustAfterItsRestartSamplesNoReplayedWindow` covers it. No further tester has tried this change.

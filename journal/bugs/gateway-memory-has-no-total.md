@@ -15,3 +15,5 @@
   under an `RLIMIT_DATA` of 2 GiB, and a bystander's requests were all on time. No control group was used.
 - **Cost:** When the sum is full, in-floor requests of the tenants that hold the most get `guard_unavailable`. One tenant's limit on 2 GiB is 784 MiB instead of 1,280. An in-floor request makes about six more atomic additions.
 - **Tests:** `TestInFloorBodiesOfAllTenantsStayWithinHalfOfTheMemory`, `TestTenantsThatFillTheMemoryInTurnLeaveRoomForLargeBodiesOfASmallContract`, `TestTenantAloneReachesTheLimitThatApplyChecks`, `TestUnreadOutputOfAllAccountsStaysWithinTheLimit`.
+- **Regression of that fix.** An independent tester (a model) of the late fixes let contracts stop reading, which reset the responses of a best-effort tenant that did read, because the contracts' output
+  counted against the half that is open to best-effort tenants. `TestContractsThatStopReadingLeaveRoomForAReadingBestEffortTenant` covers it. No further tester has tried this change.

@@ -48,3 +48,23 @@ func TestUnreadOutputOfAccountsWithoutFloorsLeavesRoomForOthers(t *testing.T) {
 	requireRoom(contract, 1000)
 	requireRoom(&server.shared, 1000)
 }
+
+func TestContractsThatStopReadingLeaveRoomForAReadingBestEffortTenant(t *testing.T) {
+	const partBytes = 64 << 10
+	server := &Server{MaxAccountOutputBytes: 128 << 20, MaxOutputBytes: 256 << 20}
+	fillAccounts := func(accounts []Account, reservedConnections int64) {
+		for index := range accounts {
+			accounts[index].ReservedConnections.Store(reservedConnections)
+			for server.chargeOutput(&accounts[index], partBytes, server.MaxAccountOutputBytes) {
+			}
+			server.releaseOutput(&accounts[index], partBytes)
+		}
+	}
+	fillAccounts(make([]Account, 2), 1)
+	require.True(t, server.chargeOutput(new(Account), partBytes, server.MaxAccountOutputBytes))
+
+	fillAccounts(make([]Account, 4000), 0)
+	var contract Account
+	contract.ReservedConnections.Store(1)
+	require.True(t, server.chargeOutput(&contract, partBytes, server.MaxAccountOutputBytes))
+}

@@ -58,12 +58,32 @@ const heldFreeMultiple, outputFreeDivisor = 16, 8
 // is within accountLimit and MaxOutputBytes, half of which is only for connections that may carry in-floor requests.
 func (s *Server) chargeOutput(account *Account, byteCount int, accountLimit int64) (isWithinLimits bool) {
 	accountBytes, totalBytes := account.outputBytes.Add(int64(byteCount)), s.outputBytes.Add(int64(byteCount))
-	totalLimit := s.MaxOutputBytes
-	if account.ReservedConnections.Load() == 0 && account != &s.shared {
-		totalLimit /= 2
+	isReserved := account.ReservedConnections.Load() != 0 || account == &s.shared
+	unreservedBytes := s.updateUnreservedOutput(account, isReserved)
+	hasRoom := func(usedBytes, limit int64) bool {
+		return limit == 0 || usedBytes+min(heldFreeMultiple*(accountBytes-int64(byteCount)), limit/outputFreeDivisor) <= limit
 	}
-	freeBytes := min(heldFreeMultiple*(accountBytes-int64(byteCount)), totalLimit/outputFreeDivisor)
-	return accountBytes <= accountLimit && (totalLimit == 0 || totalBytes+freeBytes <= totalLimit)
+	if isReserved {
+		return accountBytes <= accountLimit && hasRoom(totalBytes, s.MaxOutputBytes)
+	}
+	// It may use half of what contracts that have stopped reading leave free.
+	return accountBytes <= accountLimit && hasRoom(unreservedBytes, s.MaxOutputBytes/2) &&
+		hasRoom(totalBytes+s.MaxOutputBytes/(2*outputFreeDivisor), s.MaxOutputBytes)
+}
+
+// updateUnreservedOutput returns the unsent output of the accounts without reserved connections, once that has the
+// current part of account.
+func (s *Server) updateUnreservedOutput(account *Account, isReserved bool) int64 {
+	for {
+		accountBytes, part := account.outputBytes.Load(), int64(0)
+		if !isReserved {
+			part = accountBytes
+		}
+		sum := s.unreservedOutputBytes.Add(part - account.unreservedOutputBytes.Swap(part))
+		if account.outputBytes.Load() == accountBytes { // Otherwise the swap may have replaced a later part.
+			return sum
+		}
+	}
 }
 
 func (s *Server) releaseOutput(account *Account, byteCount int) {

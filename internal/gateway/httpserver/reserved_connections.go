@@ -14,7 +14,9 @@ type Account struct {
 	ReservedConnections atomic.Int64
 
 	connectionCount, outputBytes atomic.Int64
-	bodies                       pacer
+	// unreservedOutputBytes is its part of Server.unreservedOutputBytes.
+	unreservedOutputBytes atomic.Int64
+	bodies                pacer
 }
 
 // SetAccount charges the connection and its unread output to account, or to the anonymous

@@ -91,6 +91,8 @@ type Server struct {
 	handshakeCount atomic.Int64
 	// outputBytes is the sum of Account.outputBytes.
 	outputBytes atomic.Int64
+	// unreservedOutputBytes is the part of outputBytes that accounts without reserved connections hold.
+	unreservedOutputBytes atomic.Int64
 	// These count the HTTP/2 connections that have more input than their last turn could read.
 	reservedBacklogCount, otherBacklogCount atomic.Int64
 

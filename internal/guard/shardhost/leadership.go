@@ -58,7 +58,7 @@ type Leadership struct {
 
 // NewLeadership starts a leadership on the committed state.
 func (s *State) NewLeadership(monotonic time.Duration, router *routing.Router) *Leadership {
-	s.stats.StartTime = 0 // A leader applies only new entries, whatever its clock showed at the start.
+	s.stats.EndReplay(s.ledger) // A leader applies only new entries, whatever its clock showed at the start.
 	l := &Leadership{
 		Confirmed: make(chan struct{}, 1),
 		id:        s.id,

@@ -103,6 +103,19 @@ func TestFirstSampleOfANewShardStartsAtItsFirstEntry(t *testing.T) {
 	require.Zero(t, r.incidents.Since)
 }
 
+func TestGuardThatLeadsJustAfterItsRestartSamplesNoReplayedWindow(t *testing.T) {
+	r := newRecorder(t)
+	r.counts.StartTime = (start + 20).Start()
+	for r.now.Window() < start+19 {
+		r.advance(time.Second, newShed(r.now.Window(), 1, 1))
+	}
+	r.counts.EndReplay(r.state)
+	for r.now.Window() < start+40 {
+		r.advance(time.Second)
+	}
+	require.Equal(t, start+20, r.counts.TakeSample(r.state, r.gateways).Windows.First)
+}
+
 func TestMissesNearTheEndOfAnIntervalKeepTheirWindows(t *testing.T) {
 	r := newRecorder(t)
 	for _, window := range []protocol.Window{start + 18, start + 27, start + 28, start + 29} {

@@ -127,6 +127,14 @@ type tenantRow struct {
 	TenantCounts
 }
 
+// EndReplay makes every later entry count, whatever StartTime is. No Sample covers the windows of the skipped ones.
+func (c *Collector) EndReplay(state *ledger.Ledger) {
+	if c.sampler.hasSkippedEntries {
+		c.sampler.next = max(c.sampler.next, min(c.StartTime.Window(), state.Time.Window()+1))
+	}
+	c.StartTime = 0
+}
+
 // TakeSample removes and returns the counts of the slices that can get no more admissions.
 // It returns nil if no slice has reached that state since its last call.
 func (c *Collector) TakeSample(state *ledger.Ledger, gateways catalog.Gateways) *Sample {
