@@ -19,12 +19,7 @@ A tiny llama.cpp restarts faster than a health interval, so its responses' `mode
 ## Cost
 
 About 105 lines, a second GET in each health check, and a comparison for each event of llama.cpp. A `--backend-model` that a lenient server does not list is now refused.
-Without `--backend-model`, a restarted worker accepts whatever llama.cpp lists.
 
-## Still open
+## Later
 
-| Case | Considered, and not built | Why |
-|---|---|---|
-| A restarted worker accepts any llama.cpp | Keeping the first listed name in `--data-dir` | The documented replacement of a model file gives the worker the same inputs as the mistake, so each upgrade would lose the capacity. `--backend-model` states the intent |
-| A replaced SGLang serves for one health interval | Checking each new connection | A restart refuses connections for its whole load, which the health checks find. Only a proxy's switch is faster, and that keeps the connections |
-| | Checking the list after each response | It doubles the requests of the server's front end, and a stream is delivered before it |
+The first name listed is now adopted only with `--adopt-listed-model`, and SGLang's list is also read after each response: [another-model-is-billed.md](bugs/another-model-is-billed.md).

@@ -160,6 +160,8 @@ func addBackendFlags(flags *pflag.FlagSet, config *backend.Config) {
 		"",
 		"backend: the server's own model `name`, if it differs from --model",
 	)
+	flags.BoolVar(&config.AdoptsListedModel, "adopt-listed-model", false,
+		"backend: without --backend-model, accept whichever model llama.cpp lists at the start; for trials only")
 	flags.StringVar(
 		&config.APIKey,
 		"backend-api-key",

@@ -156,7 +156,7 @@ func (l layout) configureWorker(node *clusterfile.Node, index int) []string {
 		arguments = append(arguments, "--zone", node.Zone)
 	}
 	if settings.Backend != "" {
-		arguments = append(arguments, "--backend", settings.Backend)
+		arguments = append(arguments, "--backend", settings.Backend, "--adopt-listed-model")
 		if settings.AllowSharedCache {
 			arguments = append(arguments, "--allow-shared-cache")
 		}

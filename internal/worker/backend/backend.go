@@ -48,10 +48,14 @@ type Backend struct {
 	// checkedAdapters has, by an adapter's name, the profile with which checkAdapter last passed.
 	checkedAdapters sync.Map
 
+	models modelChecker
+
 	timings
 
 	// The driver protects the fields below.
 	calls map[*call]struct{} // the open requests
+	// unconfirmedCalls wait for confirmCalls, which runs while there are any.
+	unconfirmedCalls []unconfirmedCall
 	// stopsOnHalfClose says that the server ends a request whose client has ended its sending side.
 	stopsOnHalfClose bool
 	health

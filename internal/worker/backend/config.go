@@ -14,6 +14,9 @@ type Config struct {
 	URL string
 	// Model, unless empty, replaces the model field of each request.
 	Model string
+	// AdoptsListedModel, without Model, expects the model that the server lists first, unless that is vLLM or SGLang. It
+	// is off because any model then passes at the start. The dev cluster sets it (journal/served-model-check.md).
+	AdoptsListedModel bool
 	// APIKey, unless empty, is sent as a bearer token.
 	APIKey string
 	// SendPriority sends each job's priority (0 to 2, lowest first) instead of 0. It lets a vLLM server

@@ -1,15 +1,11 @@
 package backend
 
 import (
-	"fmt"
 	"net/http"
 	"strings"
-	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
-	"github.com/tidwall/gjson"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/testing/knownbug"
@@ -53,35 +49,20 @@ func TestStreamThatOllamaAbortsIsNotBilled(t *testing.T) {
 	})
 }
 
-func TestRestartedWorkerRefusesAnotherModelOfLlamaCpp(t *testing.T) {
+func TestCancelledStreamOfAReplacedSGLangIsNotBilled(t *testing.T) {
 	t.Parallel()
-	const reason = "the second worker accepts another model"
+	const reason = "another model's output is billed"
 	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		var err error
-		config := startMock(t, nil, nil)
-		for _, name := range []string{"a.gguf", "b.gguf"} {
-			models := gjson.Parse(`[{"id":"` + name + `","owned_by":"llamacpp"}]`)
-			err = new(modelChecker).checkModel(t.Context(), newFixture(t, config, 1, 0).backend, models)
-		}
-		require.ErrorIs(t, err, errWrongModel, reason)
-	})
-}
-
-func TestReplacedSGLangServesNoRequestBeforeTheNextHealthCheck(t *testing.T) {
-	t.Parallel()
-	const reason = "another model's answer is billed"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		var listedName atomic.Value
-		listedName.Store("m")
-		config := startMock(t, serveText(unaryBody), map[string]http.HandlerFunc{
-			modelsPath: func(writer http.ResponseWriter, _ *http.Request) {
-				fmt.Fprintf(writer, `{"data":[{"id":%q,"owned_by":"sglang"}]}`, listedName.Load())
-			},
+		f, replaceModel := startReplaceableSGLang(t, func(writer http.ResponseWriter, request *http.Request) {
+			readBody(request)
+			writeFlushed(writer, tokenEvent)
+			<-request.Context().Done()
 		})
-		config.HealthInterval = time.Hour
-		f := startFixture(t, config, 1, 0)
-		listedName.Store("other")
-		result, _ := f.runChat(`{}`)
+		replaceModel()
+		id := f.submitRequest(protocol.EndpointChatCompletions, `{"stream":true}`)
+		f.waitUntil("the first token", func() bool { return f.replies.Streams[id] != "" })
+		f.cancelRequest(id)
+		result, _ := f.waitForResult(id)
 		require.False(t, result.Outcome.Billed, reason)
 	})
 }

@@ -37,6 +37,8 @@ func startLlamaServer(t *testing.T, arguments ...string) (Config, *os.Process) {
 		append([]string{
 			"--model",
 			modelFile,
+			"--alias",
+			"m",
 			"--host",
 			host,
 			"--port",

@@ -297,13 +297,12 @@ func (b *Backend) abortCalls(now protocol.Time, host *core.Host, cause protocol.
 // A slow answer only requests a probe.
 func (b *Backend) runHealthChecks(ctx context.Context) {
 	failureCount := checkFailureLimit
-	var models modelChecker
 	for isActive := true; isActive; isActive = wait.Sleep(ctx, b.config.HealthInterval) {
 		b.driver.Update(func(now protocol.Time, _ *core.Host) { b.checkStart = now })
 		err := b.checkHealth(ctx)
 		if err == nil {
 			b.pingOllamaRunner(ctx)
-			err = models.checkModel(ctx, b, b.fetchModels(ctx))
+			err = b.models.checkModel(ctx, b, b.fetchModels(ctx))
 		}
 		if ctx.Err() != nil {
 			return

@@ -8,9 +8,13 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/google/uuid"
 	"github.com/tidwall/gjson"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/worker/core"
 )
 
 const modelsPath = "/v1/models"
@@ -20,6 +24,7 @@ var errWrongModel = fmt.Errorf("%w, because it serves another model", ErrRefused
 
 // modelChecker finds a server that answers the worker's model name with another model, as SGLang and llama.cpp do.
 type modelChecker struct {
+	mutex sync.Mutex
 	// expectedName is the name that the server must list, or "" before its first list.
 	expectedName string
 	// acceptedNames is the latest list without expectedName whose server refuses unknown names.
@@ -42,10 +47,12 @@ func (m *modelChecker) checkModel(ctx context.Context, b *Backend, models gjson.
 	if len(names) == 0 {
 		return nil
 	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	if m.expectedName == "" {
 		m.expectedName = b.getServerModel()
 		isNamedByServer := b.config.Model != "" || slices.Contains([]string{"vllm", "sglang"}, models.Get("0.owned_by").Str)
-		if !isNamedByServer && !isModelListed(names, m.expectedName) {
+		if b.config.AdoptsListedModel && !isNamedByServer && !isModelListed(names, m.expectedName) {
 			// --model is only the public name. llama.cpp, for one, lists the name of its file.
 			m.expectedName = names[0]
 			b.logger.Info("the backend lists another name for the model", "model", b.worker.Model, "listed", names[0])
@@ -101,4 +108,37 @@ func (p *profile) checkResponseModel(d *document) error {
 		}
 	}
 	return nil
+}
+
+// unconfirmedCall is a successful call of SGLang, whose response repeats the request's name whatever its model.
+type unconfirmedCall struct {
+	call       *call
+	completion core.Completion
+}
+
+// completeAfterModelCheck completes c once a list that was requested after its response has the expected model.
+func (b *Backend) completeAfterModelCheck(c *call, completion core.Completion) {
+	b.unconfirmedCalls = append(b.unconfirmedCalls, unconfirmedCall{c, completion})
+	if len(b.unconfirmedCalls) == 1 {
+		go b.confirmCalls(b.monitorContext, 1)
+	}
+}
+
+// confirmCalls completes the first callCount of b.unconfirmedCalls after one check. Later ones share the next check.
+func (b *Backend) confirmCalls(ctx context.Context, callCount int) {
+	for callCount > 0 {
+		err := b.models.checkModel(ctx, b, b.fetchModels(ctx))
+		b.driver.Update(func(now protocol.Time, host *core.Host) {
+			for _, next := range b.unconfirmedCalls[:callCount] {
+				if err != nil {
+					next.completion = core.Completion{Failed: true, Tokens: next.completion.Tokens}
+				}
+				if !next.call.isCompleted {
+					b.completeCall(now, host, next.call, next.completion)
+				}
+			}
+			b.unconfirmedCalls = slices.Delete(b.unconfirmedCalls, 0, callCount)
+			callCount = len(b.unconfirmedCalls)
+		})
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
@@ -17,19 +18,23 @@ func TestModelListIsChecked(t *testing.T) {
 		backendModel         string
 		lists                []string
 		refusesUnknownModels bool
+		adoptsListedModel    bool
 		isLastListWrongModel bool
 	}{
-		"listed":                {lists: []string{`{"id":"a"},{"id":"m","owned_by":"sglang"}`}},
-		"no list":               {backendModel: "x", lists: []string{``}},
-		"alias":                 {backendModel: "x", lists: []string{`{"id":"a","aliases":["a","x"]}`}},
-		"default tag":           {backendModel: "x", lists: []string{`{"id":"x:latest"}`}},
-		"adapter":               {backendModel: "base:x", lists: []string{`{"id":"base","owned_by":"sglang"}`}},
-		"public name only":      {lists: []string{`{"id":"a.gguf"}`, `{"id":"a.gguf"}`}},
-		"selected by name":      {backendModel: "x", lists: []string{`{"id":"*"}`}, refusesUnknownModels: true},
-		"another file":          {lists: []string{`{"id":"a.gguf"}`, `{"id":"b.gguf"}`}, isLastListWrongModel: true},
+		"listed":           {lists: []string{`{"id":"a"},{"id":"m","owned_by":"sglang"}`}},
+		"no list":          {backendModel: "x", lists: []string{``}},
+		"alias":            {backendModel: "x", lists: []string{`{"id":"a","aliases":["a","x"]}`}},
+		"default tag":      {backendModel: "x", lists: []string{`{"id":"x:latest"}`}},
+		"adapter":          {backendModel: "base:x", lists: []string{`{"id":"base","owned_by":"sglang"}`}},
+		"unstated file":    {lists: []string{`{"id":"a.gguf","owned_by":"llamacpp"}`}, isLastListWrongModel: true},
+		"adopted file":     {adoptsListedModel: true, lists: []string{`{"id":"a.gguf"}`, `{"id":"a.gguf"}`}},
+		"selected by name": {backendModel: "x", lists: []string{`{"id":"*"}`}, refusesUnknownModels: true},
+		"another file": {adoptsListedModel: true,
+			lists: []string{`{"id":"a.gguf"}`, `{"id":"b.gguf"}`}, isLastListWrongModel: true},
 		"replaced":              {lists: []string{`{"id":"m"}`, `{"id":"a"}`}, isLastListWrongModel: true},
 		"other --backend-model": {backendModel: "x", lists: []string{`{"id":"m"}`}, isLastListWrongModel: true},
-		"other model of SGLang": {lists: []string{`{"id":"a","owned_by":"sglang"}`}, isLastListWrongModel: true},
+		"other model of SGLang": {adoptsListedModel: true,
+			lists: []string{`{"id":"a","owned_by":"sglang"}`}, isLastListWrongModel: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			config := startMock(t, nil, map[string]http.HandlerFunc{
@@ -41,7 +46,7 @@ func TestModelListIsChecked(t *testing.T) {
 					fmt.Fprintf(writer, `{"model":%q}`, model)
 				},
 			})
-			config.Model = test.backendModel
+			config.Model, config.AdoptsListedModel = test.backendModel, test.adoptsListedModel
 			b := newFixture(t, config, 1, 0).backend
 			var checker modelChecker
 			for index, list := range test.lists {
@@ -81,9 +86,39 @@ func TestResponseOfAnotherModelOfLlamaCppIsNotBilled(t *testing.T) {
 	f := startFixture(t, startMock(t, func(writer http.ResponseWriter, request *http.Request) {
 		model := gjson.Get(readBody(request), "user").Raw
 		fmt.Fprint(writer, `{"model":`+model+`,`+unaryBody[1:])
-	}, buildPageRoute(modelsPath, `{"data":[{"id":"a.gguf","owned_by":"llamacpp"}]}`)), 1, 0)
+	}, buildPageRoute(modelsPath, `{"data":[{"id":"a.gguf","aliases":["m"],"owned_by":"llamacpp"}]}`)), 1, 0)
 	for model, isBilled := range map[string]bool{"a.gguf": true, "m": true, "b.gguf": false} {
 		result, _ := f.runChat(fmt.Sprintf(`{"user":%q}`, model))
 		require.Equal(t, isBilled, result.Outcome.Billed, model)
+	}
+}
+
+// startReplaceableSGLang returns a worker that makes no further health check.
+func startReplaceableSGLang(t *testing.T, handler http.HandlerFunc) (f *fixture, replaceModel func()) {
+	var listedName atomic.Value
+	listedName.Store("m")
+	config := startMock(t, handler, map[string]http.HandlerFunc{
+		modelsPath: func(writer http.ResponseWriter, _ *http.Request) {
+			fmt.Fprintf(writer, `{"data":[{"id":%q,"owned_by":"sglang"}]}`, listedName.Load())
+		},
+	})
+	config.HealthInterval = time.Hour
+	return startFixture(t, config, 8, 0), func() { listedName.Store("other") }
+}
+
+func TestReplacedSGLangCompletesNoRequestBeforeTheNextHealthCheck(t *testing.T) {
+	f, replaceModel := startReplaceableSGLang(t, serveText(unaryBody))
+	for _, expected := range []protocol.Code{protocol.CodeNone, protocol.CodeWorkerError} {
+		var ids []uint64
+		for range 32 {
+			ids = append(ids, f.submitRequest(protocol.EndpointChatCompletions, `{}`))
+		}
+		for _, id := range ids {
+			result, _ := f.waitForResult(id)
+			require.Equal(t, expected, result.Outcome.Cause)
+			require.Equal(t, expected == protocol.CodeNone, result.Outcome.Billed)
+			require.Equal(t, expected == protocol.CodeNone, gjson.GetBytes(result.Body, "choices").Exists())
+		}
+		replaceModel()
 	}
 }
