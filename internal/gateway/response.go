@@ -146,19 +146,24 @@ func (x *exchange) chooseRetryDelay(failure *apiError) time.Duration {
 	return max(delay, x.Delivery.RetryAfter) + rand.N(delay*4/5)
 }
 
-// hasWorkerError reports whether the ticket failed with a cause for which its worker sends an error object.
-func (x *exchange) hasWorkerError() bool {
-	outcome := &x.Status.Outcome
-	return outcome.Cause == protocol.CodeWorkerError || outcome.Cause.IsCausedByOutput() ||
-		outcome.Cause == protocol.CodeResultStorageFull
+// getWorkerError returns the worker's error body, if the ticket failed with a cause for which it sends one.
+func (x *exchange) getWorkerError() []byte {
+	switch cause := x.Status.Outcome.Cause; {
+	case cause == protocol.CodeResultStorageFull:
+		return x.Delivery.StorageRefusal
+	case cause == protocol.CodeWorkerError || cause.IsCausedByOutput():
+		return x.Delivery.Response
+	default:
+		return nil
+	}
 }
 
 func (x *exchange) writeError(scratch *responseScratch, failure *apiError) {
 	failure = x.refineRefusal(failure)
 	scratch.body = failure.appendBody(scratch.body[:0])
 	body := scratch.body
-	if x.hasWorkerError() && gjson.GetBytes(x.Delivery.Response, "error").IsObject() {
-		body = x.Delivery.Response
+	if workerError := x.getWorkerError(); workerError != nil && gjson.GetBytes(workerError, "error").IsObject() {
+		body = workerError
 	}
 	body = x.convertErrorBody(body, failure.status)
 	if x.Delivery.StreamedBytes > 0 && !x.Attempt.Stream {

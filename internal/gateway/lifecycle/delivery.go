@@ -22,6 +22,8 @@ type Delivery struct {
 	hasStoredPart bool
 
 	Response []byte
+	// StorageRefusal is the error object of the last protocol.CodeResultStorageFull. Another worker may still run the job.
+	StorageRefusal []byte
 	// StreamedBytes counts the bytes that were passed to Output.Deliver. OutputBytes is the length
 	// of such an output, or of a running stream so far.
 	StreamedBytes, OutputBytes uint64
@@ -49,6 +51,10 @@ func (d *Delivery) discardOutput(isUnavailable bool) {
 // takeResult keeps the output of a finished job.
 func takeResult(request *Request, result *protocol.Result) {
 	d := &request.Delivery
+	if result.Outcome.Cause == protocol.CodeResultStorageFull {
+		d.StorageRefusal = slices.Clone(result.Body)
+		return
+	}
 	d.HasOutput, d.RetryAfter = !result.BodyExpired && result.OutputBytes <= d.StreamedBytes, result.RetryAfter
 	if !request.Async && !request.client.isAbandoned() {
 		d.Response = slices.Clone(result.Body)

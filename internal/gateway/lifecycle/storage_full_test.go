@@ -18,3 +18,13 @@ func TestFullWorkerGetsTheWaitingAcks(t *testing.T) {
 	h.Workers.HandleStorageFull(h.time, link, &protocol.StorageFull{})
 	require.Equal(t, []protocol.Frame{protocol.FrameAcks}, frames)
 }
+
+func TestRefusalOfAFullWorkerIsNoResponseOfTheNextAssignment(t *testing.T) {
+	h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
+	h.sendResult(h.startRunning(request), protocol.Result{
+		Outcome: protocol.Outcome{Cause: protocol.CodeResultStorageFull, NeverStarted: true}, Body: []byte("refusal"),
+	})
+	h.update(request, completedOnWorker1) // A duplicate's gateway has dispatched the next assignment.
+	require.Empty(t, request.Delivery.Response)
+	require.Equal(t, phaseFetching, request.phase)
+}

@@ -80,6 +80,7 @@ type Job struct {
 	unreachedAt     protocol.Time
 	// rejectingWorker has rejected the job last.
 	rejectingWorker *worker
+	fullWorkers     *fullWorkers // nil if there is none
 
 	queued    bool
 	laneIndex uint8 // of a queued best-effort job

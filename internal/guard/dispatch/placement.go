@@ -199,7 +199,8 @@ func (w *worker) isEligibleFor(now protocol.Time, job *Job) bool {
 			return false
 		}
 	}
-	return (job.Features.Size.Sequences <= 1 || !job.isNarrowed(w) || w.unaryTokenTime != 0) && !w.isLinkAvoided(now, job)
+	return (job.Features.Size.Sequences <= 1 || !job.isNarrowed(w) || w.unaryTokenTime != 0) &&
+		!w.isLinkAvoided(now, job) && !job.fullWorkers.isAvoided(now, w)
 }
 
 // findEligibleWorker returns the best of the next maxSampleCount eligible workers of tier, or nil.

@@ -177,6 +177,8 @@ func (s *fallbackScheduler) GetLearnerMode() (bool, string) { return s.learnerFa
 func (*fallbackScheduler) ClearSuspicion(protocol.Time, protocol.WorkerID, protocol.Incarnation) {}
 func (*fallbackScheduler) SuspectWorker(protocol.Time, protocol.WorkerID, protocol.Incarnation)  {}
 
+func (*fallbackScheduler) UnassignFromFullWorker(protocol.Time, *dispatch.Job) bool { return false }
+
 func (*fallbackScheduler) PrefetchSubmit(*protocol.Features, *protocol.Proposal) {}
 func (*fallbackScheduler) CountUnscheduled(protocol.Features, protocol.Time)     {}
 func (*fallbackScheduler) Tick(protocol.Time)                                    {}

@@ -23,7 +23,7 @@ func (h *reportHandler) handleReport(from *session, report *protocol.Report) {
 	switch report.Kind {
 	case protocol.ReportFinished:
 		from.recordDelivery(open.model)
-		h.assigner.finishTicket(open, report.Outcome)
+		h.finishOrRequeueTicket(open, &report.Outcome)
 	case protocol.ReportRejected:
 		from.recordDelivery(open.model)
 		h.unassignTicket(open, true)
@@ -79,7 +79,7 @@ func (h *reportHandler) handleStopReply(reply *protocol.StopReply) {
 		if reply.FirstTokenAge > 0 { // A gateway that passed the token on later says so in its Counts.
 			outcome.FirstContentTime = h.step.now.Add(-reply.FirstTokenAge)
 		}
-		h.assigner.finishTicket(open, outcome)
+		h.finishOrRequeueTicket(open, &outcome)
 	case protocol.JobRejected:
 		h.unassignTicket(open, true)
 	case protocol.JobSlotsFreed: // The ticket keeps its assignment. Each later Finish of its job has no effect.
@@ -97,4 +97,20 @@ func (h *reportHandler) unassignTicket(open *ticket, fenced bool) {
 	h.assigner.undoAssignment(open, fenced)
 	h.notifier.notifyHolders(open)
 	h.reviewer.reviewTicket(open)
+}
+
+// finishOrRequeueTicket takes a worker's outcome. A ticket that a full worker has refused, and so fenced, may try
+// another worker. That needs cluster version 1: earlier gateways keep the refusal's body as the response.
+func (h *reportHandler) finishOrRequeueTicket(open *ticket, outcome *protocol.Outcome) {
+	if outcome.Cause == protocol.CodeResultStorageFull && outcome.NeverStarted && h.step.catalog.ClusterVersion >= 1 {
+		job, isUnassigned := open.job, false
+		h.scheduler.call(func(scheduler Scheduler, now protocol.Time) {
+			isUnassigned = scheduler.UnassignFromFullWorker(now, job)
+		})
+		if isUnassigned {
+			h.unassignTicket(open, true)
+			return
+		}
+	}
+	h.assigner.finishTicket(open, *outcome)
 }

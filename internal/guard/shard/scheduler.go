@@ -22,6 +22,7 @@ type Scheduler interface {
 	Enqueue(now protocol.Time, job *dispatch.Job)
 	Withdraw(now protocol.Time, job *dispatch.Job)
 	Unassign(now protocol.Time, job *dispatch.Job, suspectWorker bool)
+	UnassignFromFullWorker(now protocol.Time, job *dispatch.Job) bool
 	SuspectWorker(now protocol.Time, worker protocol.WorkerID, gateway protocol.Incarnation)
 	ClearSuspicion(now protocol.Time, worker protocol.WorkerID, gateway protocol.Incarnation)
 	Finish(now protocol.Time, job *dispatch.Job, outcome *protocol.Outcome)
