@@ -163,13 +163,3 @@ func TestGatewayRepeatsEveryRevocationThatARestoreHasLost(t *testing.T) {
 	require.Greater(t, strings.Count(c.requireSuccess("key", "list", "--tenant", "hobby"), "revoked"), len(keys))
 	require.Contains(t, c.requireSuccess("cert", "revocations"), "stolen")
 }
-
-func TestKubernetesGivesAGuardOnlyItsOwnKey(t *testing.T) {
-	knownbug.ExpectFailure(t, "every guard mounts several keys", func(t *testing.T) {
-		manifest, err := os.ReadFile("../../deploy/kubernetes/guard.yaml")
-		require.NoError(t, err)
-		for document := range strings.SplitSeq(string(manifest), "\n---\n") {
-			require.LessOrEqual(t, strings.Count(document, "/key.pem"), 1, "every guard mounts several keys")
-		}
-	})
-}

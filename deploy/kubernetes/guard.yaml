@@ -30,12 +30,38 @@ spec:
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: kubernetes.io/hostname
               labelSelector: {matchLabels: {app: floorguard, role: guard}}
+      initContainers:
+        # The pods share one secret. This sidecar gives the guard only its own files, and copies each renewal.
+        - name: credentials
+          image: busybox:1.37
+          restartPolicy: Always
+          command:
+            - sh
+            - -c
+            - |
+              trap 'exit 0' TERM
+              while true; do
+                for name in ca.pem cert.pem key.pem; do
+                  cmp -s "$1/$name" "$2/$name" || { cp "$1/$name" "$2/.new" && mv "$2/.new" "$2/$name"; }
+                done
+                sleep 1
+              done
+            - sh
+          args: [/secret/$(POD_NAME), /credentials]
+          resources: {requests: {cpu: 10m, memory: 8Mi}}
+          env:
+            - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+          securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
+          startupProbe: {exec: {command: [test, -f, /credentials/key.pem]}, periodSeconds: 1, failureThreshold: 60}
+          volumeMounts:
+            - {name: secret, mountPath: /secret, readOnly: true}
+            - {name: credentials, mountPath: /credentials}
       containers:
         - name: guard
           image: floorguard
           args:
             - guard
-            - --credentials=/credentials/$(POD_NAME)
+            - --credentials=/credentials
             - --data-dir=/volume/data
             - --watermark-dir=/watermarks
             - --listen=:7000
@@ -45,8 +71,6 @@ spec:
             - --ops-listen=:9100
           ports: [{name: admin, containerPort: 7001}, {name: ops, containerPort: 9100}]
           resources: {requests: {cpu: "4", memory: 4Gi}}
-          env:
-            - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
           securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
           livenessProbe: {httpGet: {path: /healthz, port: ops}, failureThreshold: 6}
           readinessProbe: {httpGet: {path: /readyz, port: ops}, periodSeconds: 1, failureThreshold: 2}
@@ -55,7 +79,8 @@ spec:
             - {name: data, mountPath: /volume}
             - {name: watermarks, mountPath: /watermarks}
       volumes:
-        - name: credentials
+        - {name: credentials, emptyDir: {medium: Memory}}
+        - name: secret
           secret:
             secretName: guard-credentials
             items:
