@@ -62,4 +62,6 @@ Two promises meet in a stream that fails after output: a failure is not billed, 
 | A tenant preempts its own stream | Letting its in-floor request wait, or taking another tenant's stream first | The first misses a deadline for any tenant whose overflow fills a worker. Two tenants defeat either rule, and billing too, by preempting each other's streams. Not built |
 | An unlisted error, or SGLang's abort on NaN, after output | Billing unless a probe fails too | A fault of one request, such as a NaN, passes the probe. Not built |
 
-All remain, as known issues.
+All remain, as known issues. For preemption, no rule on the worker keeps every promise. Let best-effort streams that have delivered output hold all slots, and a conforming request arrive.
+It must start (P7) within the slots (P3), so a stream fails. Billing that stream bills a failure, and not billing it makes its output free. The state is avoidable only by lending no floor's slots to streams,
+or by withholding a best-effort stream's output until its end. So the billing promise must say which of its two rules yields.

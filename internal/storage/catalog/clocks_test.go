@@ -42,6 +42,24 @@ func TestTicketsDoNotAgeFasterWhileClusterTimeCatchesUp(t *testing.T) {
 	})
 }
 
+func TestClusterTimeReturnsOnceAWrongStepOfTheClocksIsReverted(t *testing.T) {
+	const reason = "the lead of cluster time an hour after the correction"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		const interval, faultDuration, duration = 100 * time.Millisecond, 10 * time.Second, time.Hour
+		var leader clock.Clock
+		leader.Steer(0, 0, []protocol.Time{clocksStart}, 0)
+		for monotonic := interval; monotonic <= duration; monotonic += interval {
+			wall := clocksStart.Add(monotonic)
+			if monotonic <= faultDuration {
+				wall = wall.Add(10 * time.Hour)
+			}
+			step := leader.Steer(monotonic, interval, []protocol.Time{wall}, 0)
+			leader.AdvanceTo(monotonic, leader.Now(monotonic).Add(step))
+		}
+		require.Less(t, leader.Now(duration).Sub(clocksStart.Add(duration)), time.Minute, reason)
+	})
+}
+
 func TestClockStepCountsAsNoAgeWhileAWorkerRetainsOlderResults(t *testing.T) {
 	current := (&Catalog{Time: clocksStart, Settings: DefaultSettings}).Apply(&Change{Time: clocksStart, LastWorkerID: 1,
 		Workers: []Worker{{ID: 1, Registration: protocol.Registration{ResultRetention: time.Hour}}}})
