@@ -161,6 +161,7 @@ One file for each design decision: the problem, the options with their figures, 
 - [Runs at the peak, against 05e2e58](peak-runs.md)
 - [Corvane and the tenfold on separate machines](separate-machines.md)
 - [Where the time goes at full size](where-the-time-goes.md)
+- [The peak with TLS on separate machines](tls-on-separate-machines.md)
 - [What the fixes cost together](cost-of-fixes.md)
 
 ## Reviews and independent checks

@@ -10,6 +10,9 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/floorguard/floorguard/internal/cli/provision"
+	"github.com/floorguard/floorguard/internal/net/pki"
 )
 
 // exitTimeout bounds the wait for another machine to see that it is released.
@@ -26,6 +29,9 @@ func (m *machine) coordinateRun(ctx context.Context) error {
 		arguments = append(arguments, "--guard", guard)
 	}
 	if err := m.runCommand(ctx, "init", m.executable, arguments...); err != nil {
+		return err
+	}
+	if err := m.issueTenantAPICertificate(); err != nil {
 		return err
 	}
 	// A guard on this machine will change clusterDirectory, so a copy is published.
@@ -57,6 +63,16 @@ func (m *machine) coordinateRun(ctx context.Context) error {
 	}
 	log.Printf("the records are in %s", m.getPath(runDirectory))
 	return m.writeMeasurement()
+}
+
+// issueTenantAPICertificate signs one name for each gateway host with the cluster's authority, which bench trusts.
+func (m *machine) issueTenantAPICertificate() error {
+	authority, err := pki.LoadAuthority(m.getPath(clusterDirectory, provision.AuthorityDirectoryName))
+	if err != nil {
+		return err
+	}
+	return authority.Issue(m.getPath(clusterDirectory, tenantAPIDirectory),
+		pki.Identity{Role: pki.RoleGateway, Name: tenantAPIDirectory}, pki.DefaultValidity, m.listGatewayHosts()...)
 }
 
 // collectRecords downloads every machine's records, and lets it exit. Guards serve each other's audit reads, so

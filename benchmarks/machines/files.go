@@ -39,6 +39,9 @@ const (
 	runDirectory = "run"
 )
 
+// tenantAPIDirectory, within clusterDirectory, has the certificate that the gateways present to clients.
+const tenantAPIDirectory = "tenant-api"
+
 // getReleasedMarker returns the marker with which the coordinator lets host exit.
 func getReleasedMarker(host string) string { return "released-" + host }
 

@@ -51,6 +51,11 @@ func (m *machine) listHosts() (hosts []string) {
 	return hosts
 }
 
+// listGatewayHosts returns each machine of gatewayHosts once.
+func (m *machine) listGatewayHosts() []string {
+	return slices.Compact(slices.Sorted(slices.Values(m.gatewayHosts)))
+}
+
 // formatRoles returns machineRecord.Roles.
 func (m *machine) formatRoles() string {
 	var roles []string
@@ -119,8 +124,15 @@ func (m *machine) buildNodes() (nodes []placedNode) {
 		port := gatewayPort + 2*gatewayCounts[host]
 		gatewayCounts[host]++
 		gateway := m.buildNode(pki.RoleGateway, index, host, port, port+1)
-		gateway.URL = "http://" + gateway.Address
-		gateway.addArguments("--guards", guards, "--allow-plaintext")
+		gateway.addArguments("--guards", guards)
+		if m.scenario.Client.TLS {
+			gateway.URL = "https://" + gateway.Address
+			gateway.addArguments("--tls-cert", m.getPath(clusterDirectory, tenantAPIDirectory, pki.CertificateFileName),
+				"--tls-key", m.getPath(clusterDirectory, tenantAPIDirectory, pki.KeyFileName))
+		} else {
+			gateway.URL = "http://" + gateway.Address
+			gateway.addArguments("--allow-plaintext")
+		}
 		nodes = append(nodes, gateway)
 	}
 	perProcess := max(1, sizes.WorkersPerProcess)

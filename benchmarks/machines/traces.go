@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -106,7 +105,7 @@ type sampleKey struct {
 // downloadHopSamples returns the samples of all gateways.
 func (m *machine) downloadHopSamples(ctx context.Context, run *history.Run) (map[sampleKey]*gateway.HopSample, error) {
 	const target = "all-hops"
-	hosts := slices.Compact(slices.Sorted(slices.Values(m.gatewayHosts)))
+	hosts := m.listGatewayHosts()
 	byHost := make([]map[string][]gateway.HopSample, len(hosts))
 	var group errgroup.Group
 	for index, host := range hosts {
