@@ -11,6 +11,8 @@ import (
 const (
 	// countingDelay is the uptime for which an ended window stays open, for its requests that are still in sockets.
 	countingDelay = 250 * time.Millisecond
+	// minBlockedBodyBytes is half of Linux's initial receive window. A sender of more may wait for the gateway to read.
+	minBlockedBodyBytes = 32 << 10
 	// maxUnacknowledgedCounts limits the Counts that wait for a leader. Older ones
 	// are dropped, which reports show as incomplete windows.
 	maxUnacknowledgedCounts = 3600
@@ -77,13 +79,14 @@ func (r *countReporter) recordArrival(s *shardState, request *Request) {
 	if request.InputAge > 0 {
 		s.counter.adoptRequest(request, request.Attempt.Arrival, request.InputAge)
 	}
-	if request.SharesConnection {
+	if request.SharesConnection || request.Attempt.Size.BodyBytes >= minBlockedBodyBytes {
 		r.markUncertainArrival(s, request)
 	}
 }
 
 // markUncertainArrival makes the windows incomplete in which a contract's request may have arrived. The kernel merges
 // a connection's unread packets under the time of the last, so one that is read after a pause may be as old as that.
+// The end of a body that exceeds the receive window arrives only after the pause.
 func (r *countReporter) markUncertainArrival(s *shardState, request *Request) {
 	attempt := &request.Attempt
 	if r.lastPause.first == 0 || r.now-request.InputAge > r.lastPause.last+countingDelay || request.Kind != KindExecute {

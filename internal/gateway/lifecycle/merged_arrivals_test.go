@@ -13,12 +13,15 @@ func TestWindowsOfAPauseAreIncompleteIfArrivalsMayHaveMerged(t *testing.T) {
 	for name, test := range map[string]struct {
 		tenant                         protocol.TenantID
 		delay                          time.Duration
+		bodyBytes                      uint32
 		sharesConnection, isIncomplete bool
 	}{
-		"HTTP/2":                  {assuredTenant, 0, true, true},
-		"HTTP/1.1":                {assuredTenant, 0, false, false},
-		"HTTP/2 without contract": {bestEffortTenant, 0, true, false},
-		"HTTP/2 after the pause":  {assuredTenant, time.Second, true, false},
+		"HTTP/2":                     {assuredTenant, 0, 100, true, true},
+		"HTTP/1.1":                   {assuredTenant, 0, 100, false, false},
+		"large body":                 {assuredTenant, 0, 64 << 10, false, true},
+		"large body after the pause": {assuredTenant, time.Second, 64 << 10, false, false},
+		"HTTP/2 without contract":    {bestEffortTenant, 0, 100, true, false},
+		"HTTP/2 after the pause":     {assuredTenant, time.Second, 100, true, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t, 1, RouteAuto)
@@ -29,6 +32,7 @@ func TestWindowsOfAPauseAreIncompleteIfArrivalsMayHaveMerged(t *testing.T) {
 			h.runFor(test.delay)
 			request := newRequest(test.tenant)
 			request.SharesConnection, request.InputAge = test.sharesConnection, 90*time.Millisecond
+			request.Attempt.Size.BodyBytes = test.bodyBytes
 			h.submit(request)
 			h.runFor(2 * time.Second)
 
