@@ -127,3 +127,17 @@ Read by a model that wrote none of these changes. The last five rows are from sh
 
 `TestReleasedDataOpens` failed once in the same way: one shard started a later epoch, and the restarting gateway answered 503. Another reviewer found the old wait wrong and the new one as strict.
 It polls 20 times; comparing epochs would be deterministic.
+
+## From `b0f72e4b` to `20261421`: six questions
+
+Read by a model that wrote none of these changes. It then made the corrections itself.
+
+| Test or rule | Difference | Judgement |
+|---|---|---|
+| `assertNoTicketIsOpen` | `OpenTickets` and `LostData` for `Final` | As strict. The query has no end and reads through the guards, so the former `Final` was exactly those two conditions. Such a range is now never final |
+| `TestOnlyASmallFleetIsDialedInAdvance`, renamed | A fleet above the limit is no longer expected to have no link | A changed requirement, but weaker: its successor's cell had 100 workers under a limit of 150, so no test held either limit within a cell. Restored by `TestPredialsOfOneCellStayWithinBothLimits` |
+| `TestStreamsAddUpToTheUnaryResponse`, new | It compared the whole JSON only if the item counts matched, so a surplus or missing item disabled that check | Weaker than its name. The generator now says whether text follows a call. Without that the JSON must be equal, and in every case it must be equal once the text items are joined. The product passed |
+| `TestLlamaCppCallsToolsInBothAPIs` | Its three requests lost the single-call option, and only the unary Responses one got it back | Weaker. Restored for the stream and for Messages, and all three now require exactly one call |
+| The checker's balance | It applies the shortfall rule of cluster version 1 to any history | Equal outside a shortfall. After one, it allows the balance that version 0 never gains, so it would miss that excess. No test reaches that: the only checked load at version 0, in `test/upgrade`, has no token floor and no `max_concurrency`. Unchanged: the rule is the promise of this release, and a history has no cluster version |
+| P4: "or an aborted response" | A third ending of a stream | Not narrower. The tenant API of 0.4.0 had the same case, and its client gets a transport error. The brief's "never ends quietly" is now in the text |
+| "It marks no other pause" | 0.4.0 promised the mark in an item on HTTP/2 and on bodies above the receive buffer | Narrower: it dropped the large bodies, which no release had marked. [Fixed](bugs/large-body-in-a-pause-was-not-marked.md), and the sentence is gone. A pause that leaves no window in doubt stays unmarked, as in the code and the changelog of 0.4.0 |

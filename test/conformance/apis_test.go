@@ -251,7 +251,16 @@ func TestLlamaCppCallsToolsInBothAPIs(t *testing.T) {
 		body,
 	)
 	// With this template, the server repeats its call whatever the request says.
-	_, body = c.sendTranslated(responsesPath, responsesFields+`,"parallel_tool_calls":false`, uuid.NewString(), false)
-	require.JSONEq(t, `["{\"color\":\"red\"}"]`,
+	const singleCallFields, singleCall = responsesFields + `,"parallel_tool_calls":false`, `["{\"color\":\"red\"}"]`
+	_, body = c.sendTranslated(responsesPath, singleCallFields, uuid.NewString(), false)
+	require.JSONEq(t, singleCall,
 		strings.ReplaceAll(gjson.Get(body, `output.#(name=="f")#.arguments`).Raw, " ", ""), body)
+	_, body = c.sendTranslated(responsesPath, singleCallFields+`,"stream":true`, uuid.NewString(), false)
+	_, terminal, _ = strings.Cut(body, "event: response.incomplete\ndata: ")
+	require.JSONEq(t, singleCall,
+		strings.ReplaceAll(gjson.Get(terminal, `response.output.#(name=="f")#.arguments`).Raw, " ", ""), body)
+	_, body = c.sendTranslated(messagesPath, greeting+`"max_tokens":200,"tools":[{"name":"f","input_schema":`+schema+
+		`}],"tool_choice":{"type":"any","disable_parallel_tool_use":true}`, uuid.NewString(), false)
+	require.JSONEq(t, `["max_tokens",[{"color":"red"}]]`,
+		gjson.Get(body, `[stop_reason,content.#(name=="f")#.input]`).Raw, body)
 }

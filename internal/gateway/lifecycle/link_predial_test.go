@@ -57,6 +57,16 @@ func TestFleetBeyondTheLimitIsDialedOnlyInTheGatewaysCell(t *testing.T) {
 	}
 }
 
+func TestPredialsOfOneCellStayWithinBothLimits(t *testing.T) {
+	for maxWorkerLinks, expectedCount := range map[int]int{10_000: 150, 100: 50} {
+		h := newFleetHarness(t, 1, 200, 150)
+		h.config.MaxWorkerLinks = maxWorkerLinks
+		h.connectPredials(t)
+		h.runFor(2 * predialInterval)
+		require.Len(t, h.dialed, expectedCount, "MaxWorkerLinks %d", maxWorkerLinks)
+	}
+}
+
 func TestUnreachableWorkersDelayReadinessOnlyBriefly(t *testing.T) {
 	h := newFleetHarness(t, 1, 40, 4096)
 	h.runFor(maxLinkPingTimeout + 5*linkTickInterval)

@@ -24,6 +24,8 @@ type generatedOutput struct {
 	// arguments are those of each call that is whole, as a client expects them.
 	arguments []string
 	isCut     bool
+	// hasTextAfterCall says that a delta with text follows the start of a call.
+	hasTextAfterCall bool
 }
 
 type outputGenerator struct{ *rand.Rand }
@@ -94,6 +96,8 @@ func generateOutput(random *rand.Rand) (output generatedOutput) {
 	} else {
 		output.deltas = append(output.deltas, slices.Concat(lists...)...)
 	}
+	_, afterCall, _ := strings.Cut(strings.Join(output.deltas, ""), `{"tool_calls":`)
+	output.hasTextAfterCall = strings.Contains(strings.ReplaceAll(afterCall, `{"content":""}`, ""), `{"content":`)
 	finish := `"finish_reason":"` + finishReason + `"}`
 	output.deltas = append(output.deltas, "{"+finish)
 	output.unary = `{"message":{"reasoning":` + quoteText(reasoning) + `,"content":` + quoteText(text) +
@@ -156,6 +160,38 @@ func accumulateMessage(t *testing.T, events []gjson.Result) gjson.Result {
 	return gjson.ParseBytes(encoded)
 }
 
+// joinTextItems appends the text of each later item of response to its first text item, removes those items, and
+// renumbers the IDs of the others.
+func joinTextItems(response gjson.Result) map[string]any {
+	joined := response.Value().(map[string]any)
+	field := "content"
+	if response.Get("output").Exists() {
+		field = "output"
+	}
+	items := []any{}
+	var firstPart map[string]any
+	for _, element := range joined[field].([]any) {
+		item := element.(map[string]any)
+		if item["type"] == "message" || item["type"] == "text" {
+			part := item
+			if parts, hasParts := item["content"].([]any); hasParts {
+				part = parts[0].(map[string]any)
+			}
+			if firstPart != nil {
+				firstPart["text"] = firstPart["text"].(string) + part["text"].(string)
+				continue
+			}
+			firstPart = part
+		}
+		if field == "output" {
+			item["id"] = fmt.Sprint(strings.TrimRight(item["id"].(string), "0123456789"), len(items))
+		}
+		items = append(items, item)
+	}
+	joined[field] = items
+	return joined
+}
+
 // translateNextTurn returns the assistant's message in the chat that has the response as input. Its text is joined,
 // because a stream begins a new item for text that follows a call.
 func translateNextTurn(t *testing.T, endpoint protocol.Endpoint, response gjson.Result) map[string]any {
@@ -195,11 +231,10 @@ func TestStreamsAddUpToTheUnaryResponse(t *testing.T) {
 		} {
 			unary := translateChoice(t, endpoint, output.unary)
 			streamed := accumulate(t, translateStream(t, endpoint, output.deltas...))
-			const itemCount, end = "[output.#,content.#]", "[status,incomplete_details,stop_reason,usage]"
-			if unary.Get(itemCount).Raw == streamed.Get(itemCount).Raw {
+			if !output.hasTextAfterCall {
 				require.JSONEq(t, unary.Raw, streamed.Raw, description)
 			}
-			require.JSONEq(t, unary.Get(end).Raw, streamed.Get(end).Raw, description)
+			require.Equal(t, unary.Value(), joinTextItems(streamed), description)
 			next := translateNextTurn(t, endpoint, unary)
 			require.Equal(t, next, translateNextTurn(t, endpoint, streamed), description)
 
