@@ -54,15 +54,20 @@ tenants:
 	shard := gjson.Get(c.requireSuccess("status", "--json"), "contracts.0.shard").Int()
 	c.requireSuccess("shard", "move", "acme", strconv.Itoa(int(1-shard)))
 	c.killNode(gjson.Get(c.requireSuccess("status", "--json"), "shards."+strconv.Itoa(int(1-shard))+".leader").Str)
-	var refusal *openai.Error
-	_, err := readStream(t.Context(), client, params, option.WithMaxRetries(0))
-	require.ErrorAs(t, err, &refusal)
-	require.Equal(t, "overloaded", refusal.Code)
-	require.Equal(t, "0", refusal.Response.Header.Get("x-ratelimit-remaining-tokens"))
+	// An attempt that was also sent to the killed leader states no balance. The end of the debt bounds the loop.
+	var remainingTokens string
+	for ; remainingTokens == ""; time.Sleep(pollInterval) {
+		var refusal *openai.Error
+		_, err := readStream(t.Context(), client, params, option.WithMaxRetries(0))
+		require.ErrorAs(t, err, &refusal)
+		require.Equal(t, "overloaded", refusal.Code)
+		remainingTokens = refusal.Response.Header.Get("x-ratelimit-remaining-tokens")
+	}
+	require.Equal(t, "0", remainingTokens)
 
 	flex := newChatParams("sim", "")
 	flex.ServiceTier = openai.ChatCompletionNewParamsServiceTierFlex
-	_, err = client.Chat.Completions.New(t.Context(), flex, option.WithResponseInto(&response))
+	_, err := client.Chat.Completions.New(t.Context(), flex, option.WithResponseInto(&response))
 	require.NoError(t, err)
 	require.Equal(t, "best_effort", response.Header.Get("Floorguard-Class"))
 

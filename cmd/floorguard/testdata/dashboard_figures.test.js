@@ -9,6 +9,9 @@ import { promisify } from "node:util";
 import { chromium } from "playwright-core";
 import { getVariable } from "./environment.js";
 
+// The latest windows of `report` are always incomplete, and the dashboard omits them.
+const COUNTING_SECONDS = 4;
+
 const browser = await chromium.launch({ executablePath: getVariable("CHROMIUM"), args: ["--disable-quic"] });
 const page = await browser.newPage({ viewport: { width: 500, height: 700 }, hasTouch: true });
 page.setDefaultTimeout(20_000);
@@ -39,13 +42,18 @@ function sendRequests(count, prompt) {
   return Promise.all(Array.from({ length: count }, sendRequest));
 }
 
+/** Reports whether `report` marks a window that its gateway has had time to count. @param {{window: number, incomplete: boolean}[]} rows */
+function hasIncompleteWindow(rows) {
+  return rows.some((row) => row.incomplete && row.window < Date.now() / 1000 - COUNTING_SECONDS);
+}
+
 /** Waits until the tiles and the contract's row show the totals of `report`, and returns those. @param {number} minAttemptCount */
 async function waitForReportedTotals(minAttemptCount = 0) {
   let failure;
   for (const end = Date.now() + 15_000; Date.now() < end; await sleep(250)) {
     const [totals] = JSON.parse(await runCommand("report", "--tenant", "acme", "--json")).contracts;
     const expected = [totals.floor_missed, totals.conforming_missed].map(
-      (count) => `${count}${totals.unconfirmed ? "?" : ""}`,
+      (count) => `${count}${hasIncompleteWindow(totals.windows) ? "?" : ""}`,
     );
     const tiles = await page.locator("#tiles .value").allTextContents();
     const cells = await page.locator("#contract-table tr", { hasText: "acme" }).locator("td").allTextContents();
@@ -61,6 +69,8 @@ async function waitForReportedTotals(minAttemptCount = 0) {
 }
 
 await waitForText("#health", "Healthy");
+// A slow start marks the dashboard's minute, also if it preceded the contract and so has no row in `report`.
+await page.locator("#tiles", { hasText: /Floor missed\s*0(?!\?)/ }).waitFor({ timeout: 90_000 });
 const longRequests = sendRequests(4, "30s");
 
 await test("late, failed and still open requests are counted", async () => {
@@ -93,13 +103,14 @@ await test("floors that an outage missed are counted after it, and after a reloa
   }
   await waitForReportedTotals(50);
   await page.reload();
-  // The gateway sent attempts until its catalog was 1 s old, and cannot know whether the guards decided them.
+  // The gateway may have sent attempts until its catalog was 1 s old, and cannot know whether the guards decided them.
   const totals = await waitForReportedTotals();
   assert.deepEqual(
     [totals.floor_missed + totals.floor_unknown, totals.offered + totals.unconfirmed, totals.floor_unknown],
     [40, 50, totals.unconfirmed],
   );
   assert.ok(totals.floor_missed >= 30);
+  assert.ok(hasIncompleteWindow(totals.windows), "no gateway was ready during the outage");
 });
 
 await test("scrolling by touch selects no contract, and a tap does", async () => {

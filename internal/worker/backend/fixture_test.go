@@ -20,7 +20,10 @@ import (
 	"github.com/floorguard/floorguard/internal/worker/workertest"
 )
 
-const testMaxOutputBytes = 1 << 20
+const (
+	testMaxOutputBytes = 1 << 20
+	waitTimeout        = 30 * time.Second
+)
 
 // fixture is a Driver with one monitored backend worker.
 type fixture struct {
@@ -84,7 +87,13 @@ func startFixture(t *testing.T, config Config, slots uint32, cancelDelay time.Du
 	var monitor sync.WaitGroup
 	monitor.Go(func() { f.backend.Monitor(ctx) })
 	t.Cleanup(func() { cancel(); monitor.Wait() })
-	f.waitForHealth(protocol.WorkerHealthy)
+	timeout := waitTimeout
+	if config.MeasureCancelDelay { // On saturated cores, the measurement repeats its trials.
+		timeout += 2 * repetitionTimeout
+	}
+	f.waitUntilWithin(timeout, "health", func() bool {
+		return f.host.GetHealth(f.backend.worker) == protocol.WorkerHealthy
+	})
 	return f
 }
 
@@ -121,11 +130,16 @@ func startMock(t *testing.T, handler http.HandlerFunc, routes map[string]http.Ha
 
 func (f *fixture) waitUntil(description string, condition func() bool) {
 	f.t.Helper()
+	f.waitUntilWithin(waitTimeout, description, condition)
+}
+
+func (f *fixture) waitUntilWithin(timeout time.Duration, description string, condition func() bool) {
+	f.t.Helper()
 	require.Eventually(f.t, func() bool {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		return condition()
-	}, 30*time.Second, time.Millisecond, description)
+	}, timeout, time.Millisecond, description)
 }
 
 func (f *fixture) waitForHealth(expected protocol.WorkerHealth) {

@@ -14,6 +14,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/worker/core"
 )
 
 func echoRequest(writer http.ResponseWriter, request *http.Request) {
@@ -250,13 +251,15 @@ func TestLongUnaryJobOnAServerWithFewerSlotsIsNoHang(t *testing.T) {
 			config.MeasureCancelDelay = test.isMeasured
 			config.StallTimeout = 4 * time.Second
 			config.LoadTimeout = config.StallTimeout
-			config.ProbeTimeout = 200 * time.Millisecond
+			config.ProbeTimeout = 2 * time.Second // It also limits each health check of a full Ollama.
 			config.PromptTokenTime = 0
 			f := startFixture(t, config, 4, 0)
+			// On busy cores the worker measures a PrefillTokenTime, and would then queue the second job.
+			f.Update(func(_ protocol.Time, host *core.Host) { host.SetPrefillTokenTime(f.backend.worker, 0) })
 			for range 2 {
 				f.submitRequest(protocol.EndpointChatCompletions, `{"max_tokens":100000}`)
 			}
-			f.requireHealthyFor(config.StallTimeout + detectionTime)
+			f.requireHealthyFor(config.StallTimeout + config.ProbeTimeout + detectionTime)
 			f.waitUntil("both jobs still run", func() bool { return len(f.backend.calls) == 2 })
 		})
 	}
