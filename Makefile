@@ -9,14 +9,15 @@ SEEDS ?= 60
 CORE_COUNT = $$(nproc 2>/dev/null || sysctl -n hw.ncpu)
 # The tests of these two lists depend on the wall clock: they time whole clusters of processes, or nodes and sockets
 # within the test's process. The tests of all other packages give the same result on a busy machine.
-PROCESS_PACKAGES = $(shell go list ./cmd/... ./test/...)
-SOCKET_PACKAGES = $(shell go list ./deploy ./benchmarks/machines $(addprefix ./internal/,base/heapmemory gateway \
-	gateway/httpserver learner learner/client net/eventloop net/pki net/transport storage/audit/remote storage/replication \
-	storage/resultstore tools/bench tools/bench/generator worker worker/backend worker/backend/httpclient))
+# `go test` starts packages in the order given, so the longest come first. `go list` prints each package once.
+PROCESS_PACKAGES = $(shell go list ./cmd/... $(addprefix ./test/,faults results shards conformance upgrade ...))
+SOCKET_PACKAGES = $(shell go list $(addprefix ./internal/,worker/backend gateway tools/bench storage/replication \
+	storage/resultstore worker base/heapmemory gateway/httpserver learner learner/client net/eventloop net/pki net/transport \
+	storage/audit/remote tools/bench/generator worker/backend/httpclient) ./deploy ./benchmarks/machines)
 SIMULATION_PACKAGE = $(shell go list ./internal/testing/simulation)
 FAST_PACKAGES = $(filter-out $(PROCESS_PACKAGES) $(SOCKET_PACKAGES) $(SIMULATION_PACKAGE),$(shell go list ./...))
 # The packages that share memory between goroutines. The gateway's tests also run guards, workers and a learner.
-RACE_PACKAGES ?= $(addprefix ./internal/,net/eventloop net/transport gateway gateway/httpserver guard guard/shard learner learner/client storage/replication storage/wal worker worker/backend)
+RACE_PACKAGES ?= $(addprefix ./internal/,worker/backend gateway net/eventloop net/transport gateway/httpserver guard guard/shard learner learner/client storage/replication storage/wal worker)
 # Several packages start whole clusters, so each package that runs at once gets four cores.
 PACKAGE_PARALLELISM = $$(( ($(CORE_COUNT) + 3) / 4 ))
 # Each of PROCESS_PACKAGES gets at least ten cores, or the whole machine.
@@ -34,7 +35,7 @@ test:
 
 test-timed:
 	go test -p $(PACKAGE_PARALLELISM) -timeout 10m $(SOCKET_PACKAGES)
-	go test -p $(PROCESS_PARALLELISM) -timeout 20m $(PROCESS_PACKAGES)
+	go test -p $(PROCESS_PARALLELISM) -timeout 40m $(PROCESS_PACKAGES)
 
 # experiments/ is a module of its own, so that the product does not depend on its libraries.
 test-experiments:

@@ -9,6 +9,7 @@ import (
 )
 
 func TestSDKSeesTheCachedTokensOfTheBatchingSimulator(t *testing.T) {
+	t.Parallel()
 	cluster := startDev(t, t.TempDir(), "--workers", "1", "--batching", "8b-h100")
 	baseURL := cluster.file.FindNode("gateway-1").URL
 	client := newSDKClient(baseURL, cluster.file.APIKeys["acme"])

@@ -99,8 +99,8 @@ func TestIsolatedGuardRefusesARevokedTokenWithAnOperatorCertificate(t *testing.T
 	})
 }
 
+// It is serial, because a parallel test could take the ports of the stopped cluster.
 func TestOldCopyDeclaredMovedRevivesNoKey(t *testing.T) {
-	t.Parallel()
 	knownbug.ExpectFailure(t, "the revoked key was accepted", func(t *testing.T) {
 		arguments, oldCopy := []string{"--guards", "1", "--gateways", "1", "--workers", "1"}, t.TempDir()
 		c := startDev(t, t.TempDir(), arguments...)

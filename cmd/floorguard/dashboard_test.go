@@ -24,6 +24,7 @@ func (c *testCluster) getDashboardLink() string {
 }
 
 func TestDashboardDataNeedsAnAdminToken(t *testing.T) {
+	t.Parallel()
 	c := startDev(t, t.TempDir(), "--guards", "1", "--gateways", "1", "--workers", "1")
 	proxyURL, _, _ := strings.Cut(c.getDashboardLink(), "/#")
 	tlsConfig, err := pki.LoadAnonymousClientConfig(c.file.CAFile, pki.RoleGuard)

@@ -71,6 +71,7 @@ func TestDevServesRestartsAndResumes(t *testing.T) {
 }
 
 func TestDevRejectsInvalidInput(t *testing.T) {
+	t.Parallel()
 	for expected, arguments := range map[string][]string{
 		"--workers must be positive":     {"--workers", "0"},
 		"--slots must be positive":       {"--slots", "-1"},

@@ -59,6 +59,7 @@ func (c *testCluster) addGuard(name string, peer clusterfile.Node) {
 }
 
 func TestFirstGuardRecoversFromGuardsThatItsDiskDoesNotName(t *testing.T) {
+	t.Parallel()
 	c, guards := startRestorableDev(t, 1)
 	apiKey, saved := c.file.APIKeys["acme"], t.TempDir()
 	c.stopGuards(guards)

@@ -68,6 +68,7 @@ func (c *testCluster) startInterceptor(path string, intercept func(deliver func(
 }
 
 func TestAdminChangeNeverFollowsALaterOne(t *testing.T) {
+	t.Parallel()
 	c := startDev(t, t.TempDir(), "--gateways", "1", "--workers", "1")
 	earlier := []string{"apply", "--prune", "-f", writeFile(t, "tenants: [{name: acme}]")}
 	later := []string{"apply", "--prune", "-f", writeFile(t, "tenants: [{name: acme}, {name: later}]")}
@@ -94,6 +95,7 @@ func TestAdminChangeNeverFollowsALaterOne(t *testing.T) {
 }
 
 func TestConcurrentAdminChangesSucceed(t *testing.T) {
+	t.Parallel()
 	c := startDev(t, t.TempDir(), "--gateways", "1", "--workers", "1")
 	guards := c.file.ListNodes(pki.RoleGuard)
 	var changes sync.WaitGroup
@@ -134,6 +136,7 @@ func TestGuardIsReplacedDuringOtherAdminChanges(t *testing.T) {
 }
 
 func TestBegunMembershipChangeYieldsOnlyToALaterOneOfItsGuard(t *testing.T) {
+	t.Parallel()
 	c := startDev(t, t.TempDir(), "--gateways", "1", "--workers", "1")
 	client, adminURL := &http.Client{Transport: c.newAdminTransport()}, c.file.FindNode("guard-1").AdminURL
 	var issued struct {
@@ -179,6 +182,7 @@ func TestBegunMembershipChangeYieldsOnlyToALaterOneOfItsGuard(t *testing.T) {
 
 // A proxy holds the request of a client that has given up, and delivers it on a connection that stays open.
 func TestLateChangeWithoutFencingTokenNeverFollowsALaterOne(t *testing.T) {
+	t.Parallel()
 	c := startDev(t, t.TempDir(), "--gateways", "1", "--workers", "1")
 	deliveries := make(chan func() int, 1)
 	proxyURL := c.startApplyInterceptor(func(deliver func() int) { deliveries <- deliver })
@@ -203,6 +207,7 @@ func (c *testCluster) runWithLostResponse(path string, first, second []string) e
 }
 
 func TestRetriedMoveDoesNotRevertALaterOne(t *testing.T) {
+	t.Parallel()
 	c := startDev(t, t.TempDir(), "--gateways", "1", "--workers", "1", "--shards", "3")
 	c.requireSuccess("apply", "-f", writeFile(t, "tenants: [{name: acme}]"))
 	assert.ErrorContains(t, c.runWithLostResponse("/v1/moves",
@@ -216,6 +221,7 @@ func TestRetriedMoveDoesNotRevertALaterOne(t *testing.T) {
 }
 
 func TestRetriedAdditionDoesNotRevertALaterRemoval(t *testing.T) {
+	t.Parallel()
 	c, _ := startDeployedCluster(t)
 	c.requireSuccess("cert", "issue", "--role", "guard", "--name", "guard-4")
 	c.startGuard(4, "--peers", c.addresses[0])

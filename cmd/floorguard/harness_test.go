@@ -23,6 +23,7 @@ import (
 	"github.com/floorguard/floorguard/internal/cli/clusterfile"
 	"github.com/floorguard/floorguard/internal/guard/admin"
 	"github.com/floorguard/floorguard/internal/net/pki"
+	"github.com/floorguard/floorguard/internal/testing/testenv"
 )
 
 // runMainVariable makes the test binary act as floorguard, in every process that a test starts.
@@ -43,6 +44,7 @@ func TestMain(m *testing.M) {
 		log.Fatal(err)
 	}
 	defer func() { _ = os.RemoveAll(stateDirectory) }()
+	testenv.LimitParallelClusters()
 	m.Run()
 }
 

@@ -169,6 +169,7 @@ func (c *testCluster) requireBilledCount(expected int64, arguments ...string) {
 }
 
 func TestCertificatesReloadWithoutARestart(t *testing.T) {
+	t.Parallel()
 	c := startDev(t, t.TempDir(), "--guards", "1", "--gateways", "1", "--workers", "1")
 	address := testsupport.FindFreeAddresses(t, 1)[0]
 	tenantDirectory := filepath.Join(t.TempDir(), "tenant-api")
@@ -232,6 +233,7 @@ func TestCertificatesReloadWithoutARestart(t *testing.T) {
 }
 
 func TestAlertRulesNameExportedMetrics(t *testing.T) {
+	t.Parallel()
 	c := startDev(t, t.TempDir(), "--guards", "1", "--gateways", "1", "--workers", "1")
 	rules, err := os.ReadFile(repositoryRoot + "/deploy/prometheus/alerts.yaml")
 	require.NoError(t, err)

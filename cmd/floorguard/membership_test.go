@@ -117,6 +117,7 @@ func TestGuardIsReplacedUnderLoadWhileLeadersDie(t *testing.T) {
 }
 
 func TestInitCreatesAClusterThatStartsFromCopiedDirectories(t *testing.T) {
+	t.Parallel()
 	c := &testCluster{T: t, directory: filepath.Join(t.TempDir(), "cluster")}
 	addresses := testsupport.FindFreeAddresses(t, 8)
 	arguments := []string{"init", "--dir", c.directory, "--shards", "2"}

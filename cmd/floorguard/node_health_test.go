@@ -11,6 +11,7 @@ import (
 )
 
 func TestStatusShowsKilledAndPausedGatewaysAndAKilledLearner(t *testing.T) {
+	t.Parallel()
 	c := startDev(t, t.TempDir(), "--gateways", "3", "--learners", "2")
 	waitForStates := func(expected ...string) {
 		t.Helper()

@@ -90,8 +90,8 @@ func replaceFiles(t *testing.T, target, source string) {
 	require.NoError(t, os.CopyFS(target, os.DirFS(source)))
 }
 
+// It is serial, because a parallel test could take the ports of the stopped cluster.
 func TestCopiedDevClusterResumesOnlyIfDeclaredMoved(t *testing.T) {
-	t.Parallel()
 	original, directory := startDev(t, t.TempDir(), "--guards", "1"), t.TempDir()
 	key := original.file.APIKeys["acme"]
 	tickets := original.completeRequests(key, "request", 3)

@@ -15,6 +15,7 @@ import (
 )
 
 func TestOperatorCommands(t *testing.T) {
+	t.Parallel()
 	cluster := startDev(t, t.TempDir(), "--gateways", "1", "--workers", "2", "--capacity-rps", "200")
 	// The steps build on each other, in this order.
 	for _, step := range []struct {

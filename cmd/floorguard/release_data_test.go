@@ -71,12 +71,14 @@ type releaseRecord struct {
 // TestReleasedDataOpens starts this build on the data of each release: log, sealed segments, snapshots,
 // request ID archives, learner checkpoints, saved results, the audit archive, the cluster file and a backup.
 func TestReleasedDataOpens(t *testing.T) {
+	t.Parallel()
 	paths, err := filepath.Glob(filepath.Join(releaseDirectory, "*.zip"))
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			data, record := extractRecording(t, path)
+			requireFlags(t, record.Flags)
 			if record.HasBackup {
 				t.Run("backup", func(t *testing.T) {
 					data, record := extractRecording(t, path)
@@ -110,7 +112,6 @@ func checkRecording(t *testing.T, data string, record releaseRecord, isRestored 
 	if record.Flags != nil {
 		c.useReleasedFiles()
 		requireContainsJSON(t, record.ArchiveUsage, c.runOffline("usage", "--json", "--archive", c.archiveDirectory))
-		requireFlags(t, record.Flags)
 	}
 	if isRestored {
 		guardDirectory := filepath.Join(data, "guard")
@@ -162,7 +163,7 @@ func checkRecording(t *testing.T, data string, record releaseRecord, isRestored 
 	}
 	c.readHistory("audit", "verify")
 	c.readHistory("audit", "replay")
-	c.readHistory("report")
+	c.readHistory("report", "--interval", "1h") // Each second since the recording would be an incomplete row.
 	var logs string
 	for _, process := range c.processes {
 		logs += process.readOutput()

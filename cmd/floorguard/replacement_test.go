@@ -131,6 +131,7 @@ func TestAllGuardsAreReplacedUnderLoad(t *testing.T) {
 }
 
 func TestStatusNamesGatewaysThatShareACertificate(t *testing.T) {
+	t.Parallel()
 	c, _ := startDeployedCluster(t)
 	waitForStates := func(expected ...string) {
 		c.waitForStatus(func(status admin.Status) bool {
@@ -146,6 +147,7 @@ func TestStatusNamesGatewaysThatShareACertificate(t *testing.T) {
 
 // Each addition has several steps, and its fencing token supersedes those of the others.
 func TestConcurrentAdditionsOfGuardsAllFinish(t *testing.T) {
+	t.Parallel()
 	c, _ := startDeployedCluster(t)
 	for number := 4; number <= 6; number++ {
 		c.requireSuccess("cert", "issue", "--role", "guard", "--name", fmt.Sprint("guard-", number))
@@ -194,6 +196,7 @@ func TestGatewayRestartsAfterItsConfiguredGuardsAreReplaced(t *testing.T) {
 }
 
 func TestRunningNodesKeepDiscoveredGuardsThroughRestores(t *testing.T) {
+	t.Parallel()
 	c, apiKey := startDeployedCluster(t)
 	for number := 4; number <= 6; number++ {
 		c.requireSuccess("cert", "issue", "--role", "guard", "--name", fmt.Sprint("guard-", number))

@@ -14,6 +14,7 @@ import (
 )
 
 func TestRecreatedTenantInheritsNothing(t *testing.T) {
+	t.Parallel()
 	tenants := writeFile(t, "tenants: [{name: acme, contracts: [{model: sim, floor_rps: 10, deadline_ms: 5000}]}]")
 	c := startDev(t, t.TempDir(), "--guards", "1", "--gateways", "1", "--workers", "1", "--tenants", tenants)
 	gatewayURL := c.file.ListNodes(pki.RoleGateway)[0].URL

@@ -13,6 +13,7 @@ import (
 )
 
 func TestEstimatedBillIsMarkedInEveryRecord(t *testing.T) {
+	t.Parallel()
 	tenants := writeFile(t, "tenants: [{name: acme, contracts: [{model: sim, floor_rps: 5, deadline_ms: 5000}]}]")
 	c := startDev(t, t.TempDir(), "--guards", "1", "--gateways", "1", "--workers", "1", "--capacity-rps", "10",
 		"--backend", startDelayingBackend(t), "--model", "sim", "--tenants", tenants)

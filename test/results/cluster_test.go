@@ -21,6 +21,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/cli/clitest"
 	"github.com/floorguard/floorguard/internal/net/ops"
+	"github.com/floorguard/floorguard/internal/testing/testenv"
 	"github.com/floorguard/floorguard/internal/tools/devcluster"
 )
 
@@ -34,6 +35,7 @@ const (
 )
 
 func TestMain(m *testing.M) {
+	testenv.LimitParallelClusters()
 	clitest.RunCommandOrTests(m)
 }
 

@@ -189,6 +189,7 @@ func TestTenantWithoutRoomIsRefusedBeforeAdmission(t *testing.T) {
 }
 
 func TestOutputPastTheLimitNamesIt(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 1, "--max-output-bytes=100000")
 	for _, request := range []call{newEmbeddings(assured, "unary", 100), newStream(first, "stream", 6000)} {
 		body := string(c.send(request, nil).body)

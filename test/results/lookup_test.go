@@ -9,6 +9,7 @@ import (
 )
 
 func TestLookupsAndReplays(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 5)
 
 	t.Run("a lookup has the model server's error", func(t *testing.T) {

@@ -18,6 +18,7 @@ func TestRetentionExcludesOutages(t *testing.T) {
 		"full stop": {first, second, worker, "guard-1", "guard-2", "guard-3"},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			c := startCluster(t, 3, 5, "--result-retention", retention.String())
 			c.submitAsync(newEmbeddings(assured, "async", 1))
 			for _, node := range nodes {
@@ -63,6 +64,7 @@ func TestRetentionOfAStoppingWorkerExcludesAGatewayOutage(t *testing.T) {
 
 // A new gateway does not dial a drained worker unless the worker asks for it.
 func TestResultExpiresOnAWorkerThatNoGatewayUses(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 5, "--result-retention=3s", "--data-dir=")
 	c.submitAsync(newEmbeddings(assured, "async", 1))
 	client, err := admin.NewClientFromFile(c.GetFile())
@@ -77,6 +79,7 @@ func TestResultExpiresOnAWorkerThatNoGatewayUses(t *testing.T) {
 }
 
 func TestWorkerWithACommittedResultStopsAfterTheGuards(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 5)
 	c.submitAsync(newEmbeddings(assured, "async", 1))
 	c.send(newLookup(first, assured, "unknown"), nil) // Its answer follows the outcome in the gateway's session.

@@ -26,12 +26,14 @@ func (c cluster) requireServedDuringShutdown(key string) {
 }
 
 func TestShutdownTimeoutDropsNoResult(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 5, "--data-dir=", "--shutdown-timeout=1s")
 	c.submitAsync(newEmbeddings(assured, "async", 1))
 	c.requireServedDuringShutdown("async")
 }
 
 func TestDrainedWorkerStopsOnceResultsAreFetched(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 5)
 	c.submitAsync(newEmbeddings(assured, "async", 1))
 	client, err := admin.NewClientFromFile(c.GetFile())
@@ -107,6 +109,7 @@ func TestDrainedWorkerWaitsForGatewaysThatHaveNotDialedIt(t *testing.T) {
 
 // The gateway has written each response, but a proxy or the network may have lost it.
 func TestRetryGetsAFetchedResultAfterAGracefulRestart(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 5)
 	client, err := admin.NewClientFromFile(c.GetFile())
 	require.NoError(t, err)
@@ -137,6 +140,7 @@ func TestRetryGetsAFetchedResultAfterAGracefulRestart(t *testing.T) {
 }
 
 func TestUndrainedWorkerThatNeverReturnsServesItsResults(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 5)
 	c.setResultStore("file://" + t.TempDir())
 	c.submitAsync(newEmbeddings(assured, "async", 1))
@@ -146,6 +150,7 @@ func TestUndrainedWorkerThatNeverReturnsServesItsResults(t *testing.T) {
 
 // Nothing can serve a result from the disk of a machine that is gone.
 func TestResultInTheDirectoryOfAWorkerThatNeverReturnsIsCredited(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 5, "--result-retention=5s")
 	c.submitAsync(newEmbeddings(assured, "async", 1))
 	require.NoError(t, c.StopNode(worker, waitTimeout))

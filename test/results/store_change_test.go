@@ -65,6 +65,7 @@ func TestWorkerWritesNothingToAnEmptyMountPoint(t *testing.T) {
 }
 
 func TestUnfetchedResultOutlastsAShortRequestIDRetention(t *testing.T) {
+	t.Parallel()
 	const retention = 9 * time.Second // The deadline of the contract.
 	c := startCluster(t, 1, 5)
 	c.applySettings(config.Settings{RequestTimeout: retention, RequestIDRetention: retention})

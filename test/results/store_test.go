@@ -88,6 +88,7 @@ func (c cluster) waitUntilEmpty(directory string) {
 }
 
 func TestCrashLosesNoResultInTheDataDirectory(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	c := startCluster(t, 1, 5, "--data-dir", directory)
 	fetchResults := c.submitUnawaitedResults()
@@ -190,6 +191,7 @@ func TestStatusShowsAFailingStoreUntilItIsRepaired(t *testing.T) {
 }
 
 func TestDamagedObjectIsCreditedAndExpiredOnesAreRemoved(t *testing.T) {
+	t.Parallel()
 	shared := t.TempDir()
 	c := startCluster(t, 1, 5)
 	c.setResultStore("file://" + shared)

@@ -11,6 +11,7 @@ import (
 )
 
 func TestStreamThatOutlastsRequestTimeoutIsBilledForItsDeliveredPart(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 160, "--noise-sigma=0", "--prefill-share=0", "--tail-probability=0")
 	c.applySettings(config.Settings{RequestTimeout: 9 * time.Second})
 	body := string(c.send(newStream(first, "stream", 4000), nil).body)
