@@ -29,6 +29,7 @@ One file for each design decision: the problem, the options with their figures, 
 - [A failover whose cost does not grow with the open tickets](standby.md)
 - [Recovery from an election under load](election-recovery.md)
 - [A leader's failure at the peak, by the millisecond](leader-failure.md)
+- [Where a leader's failure goes, and a stalling leader](stalling-leader.md)
 - [Placing leaderships by load](leader-placement.md)
 - [Cluster identity, restores and expiring certificates](cluster-epoch.md)
 - [Copies, watermarks and unlinked sources](copies-and-watermarks.md)
