@@ -110,25 +110,6 @@ func TestRemovedShardWithoutHistoryStopsItsGroup(t *testing.T) {
 	})
 }
 
-// One guard with one thread leads four shards. The floors of each take half of what that thread can decide.
-func TestApplyRefusesFloorsBeyondAGuardThatLeadsSeveralShards(t *testing.T) {
-	const reason, shardCount = "apply accepts twice the guard's decision capacity", 4
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		t.Setenv("GOMAXPROCS", "1")
-		c := startDev(t, t.TempDir(), "--guards", "1", "--gateways", "1", "--workers", "1", "--shards", "4",
-			"--slots", "1000", "--capacity-rps", "10000000", "--tenants", writeFile(t, "tenants: [{name: hobby}]"))
-		status := c.waitForStatus(func(status admin.Status) bool { return status.Shards[0].CapacityRPS > 0 })
-		tenants := []byte("tenants:\n")
-		for index := range shardCount {
-			tenants = fmt.Appendf(tenants, "- {name: t%d, contracts: [{model: sim, floor_rps: %d, deadline_ms: 1000}]}\n",
-				index, status.Shards[0].CapacityRPS/2)
-		}
-		_, err := c.runCommand("apply", "-f", writeFile(t, string(tenants)))
-		require.Error(t, err, reason)
-		require.ErrorContains(t, err, "can decide about")
-	})
-}
-
 func TestStatusOfFiftyThousandContractsDelaysNoRequest(t *testing.T) {
 	knownbug.ExpectIntermittentFailure(t, "on 3 cores", func(t *testing.T) {
 		const deadline, batchSize = 300 * time.Millisecond, 1999

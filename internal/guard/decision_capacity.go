@@ -13,11 +13,13 @@ import (
 // costSampleIndexes are the samples before which the costs are measured. A machine is often busy at the start.
 var costSampleIndexes = []int{0, 5, 60}
 
-// measureCapacity keeps protocol.Pong.DecisionCapacity current.
+// measureCapacity keeps protocol.Pong.DecisionCapacity and ProcessCapacity current.
 func (n *Node) measureCapacity() {
 	var estimator capacity.Estimator
 	publishRate := func() {
-		n.router.DecisionCapacity.Store(estimator.GetRate(min(runtime.GOMAXPROCS(0), runtime.NumCPU())))
+		rates := estimator.GetRates(min(runtime.GOMAXPROCS(0), runtime.NumCPU()))
+		n.router.ProcessCapacity.Store(rates.Process)
+		n.router.DecisionCapacity.Store(rates.Shard)
 	}
 	for index := 0; ; index++ {
 		if slices.Contains(costSampleIndexes, index) {
@@ -42,22 +44,24 @@ func (n *Node) measureCapacity() {
 	}
 }
 
-// GetDecisionCapacity returns the requests a second that a shard can decide, or 0 if that is unknown. It is the
-// estimate of the second fastest replica, which leads if the fastest one fails.
-func (n *Node) GetDecisionCapacity(shard *catalog.Shard) uint64 {
-	var rates []uint64
+// GetDecisionCapacity returns the estimates of a shard's second fastest replica, which leads if the fastest one fails.
+func (n *Node) GetDecisionCapacity(shard *catalog.Shard) capacity.Rates {
+	var shardRates, processRates []uint64
 	for _, member := range shard.Replicas {
-		var rate uint64
 		if member == n.self {
-			rate = n.router.DecisionCapacity.Load()
+			shardRates = append(shardRates, n.router.DecisionCapacity.Load())
+			processRates = append(processRates, n.router.ProcessCapacity.Load())
 		} else if peer := n.peers.get(member); peer != nil {
-			rate = peer.decisionCapacity.Load()
-		}
-		if rate > 0 {
-			rates = append(rates, rate)
+			shardRates = append(shardRates, peer.decisionCapacity.Load())
+			processRates = append(processRates, peer.processCapacity.Load())
 		}
 	}
-	if len(rates) == 0 {
+	return capacity.Rates{Shard: findSecondHighest(shardRates), Process: findSecondHighest(processRates)}
+}
+
+// findSecondHighest ignores the unknown rates, which are 0. It returns the only other one, or 0 if there is none.
+func findSecondHighest(rates []uint64) uint64 {
+	if rates = slices.DeleteFunc(rates, func(rate uint64) bool { return rate == 0 }); len(rates) == 0 {
 		return 0
 	}
 	slices.Sort(rates)

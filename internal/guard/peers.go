@@ -43,6 +43,7 @@ type peer struct {
 	workRate         atomic.Uint64 // likewise
 	stealPercent     atomic.Uint32 // likewise
 	decisionCapacity atomic.Uint64 // likewise
+	processCapacity  atomic.Uint64 // likewise
 	pingSentAt       atomic.Int64  // likewise
 	// lastRaftConn is the accepted connection that has last begun to deliver its Raft messages.
 	lastRaftConn atomic.Pointer[transport.Conn]
@@ -162,6 +163,7 @@ func (s *peerSet) serveLink(to *peer, link *link, conn *transport.Conn) {
 		node.cacheSecret.adoptIfOlder(pong.CacheSecret)
 		to.catalogTime.Store(int64(pong.CatalogTime))
 		to.decisionCapacity.Store(pong.DecisionCapacity)
+		to.processCapacity.Store(pong.ProcessCapacity)
 		to.workRate.Store(pong.WorkRate)
 		to.stealPercent.Store(uint32(pong.StealPercent))
 		if link == &to.raft && pong.Sent != 0 {

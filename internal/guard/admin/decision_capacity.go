@@ -3,14 +3,20 @@ package admin
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"math"
+	"slices"
 
+	"github.com/floorguard/floorguard/internal/guard/capacity"
 	"github.com/floorguard/floorguard/internal/guard/control"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
+const guardAdvice = "give the guards more cores, or move replicas to other guards"
+
 // capacityGetter is guard.Node.GetDecisionCapacity.
-type capacityGetter func(*catalog.Shard) uint64
+type capacityGetter func(*catalog.Shard) capacity.Rates
 
 // getShardFloor returns a contract's shard, and its floor in requests a second. A moving tenant counts on its target.
 func getShardFloor(current *catalog.Catalog, contract *catalog.Contract) (protocol.ShardID, catalog.Rates) {
@@ -33,17 +39,70 @@ func sumShardFloors(current *catalog.Catalog) []uint64 {
 	return peaks
 }
 
-// describeDeficit returns why a shard cannot keep its floors, or "". Deadlines need the same headroom as on workers.
-func describeDeficit(shard int, floorRPS, capacityRPS uint64) string {
+// describeDeficit returns why subject cannot keep its floors, or "". Deadlines need the same headroom as on workers.
+func describeDeficit(subject string, floorRPS, capacityRPS uint64, advice string) string {
 	maxFloorRPS := uint64(float64(capacityRPS) / control.DeadlineHeadroom)
 	if capacityRPS == 0 || floorRPS <= maxFloorRPS {
 		return ""
 	}
-	return fmt.Sprintf("shard-%d can decide about %d requests/s, which suffices for floors of %d, not of %d; %s",
-		shard, capacityRPS, maxFloorRPS, floorRPS, shardAdvice)
+	return fmt.Sprintf("%s can decide about %d requests/s, which suffices for floors of %d, not of %d; %s",
+		subject, capacityRPS, maxFloorRPS, floorRPS, advice)
 }
 
-// enforceDecisionCapacity makes a command fail if it raises a shard's floors beyond what that can decide.
+func describeShardDeficit(shard int, floorRPS, capacityRPS uint64) string {
+	return describeDeficit(fmt.Sprintf("shard-%d", shard), floorRPS, capacityRPS, shardAdvice)
+}
+
+// listLeadableShards returns the sets of shards that member can lead at once while at most one guard is down: those
+// whose preferred leader it is, and those of one other preferred leader of which it has replicas.
+func listLeadableShards(current *catalog.Catalog, member protocol.MemberID) (sets [][]int) {
+	byPreferredLeader := map[protocol.MemberID][]int{}
+	for index, shard := range current.Shards {
+		if !shard.Removed && slices.Contains(shard.Replicas, member) {
+			byPreferredLeader[shard.Replicas[0]] = append(byPreferredLeader[shard.Replicas[0]], index)
+		}
+	}
+	own := byPreferredLeader[member]
+	delete(byPreferredLeader, member)
+	sets = append(sets, own)
+	for _, leader := range slices.Sorted(maps.Keys(byPreferredLeader)) {
+		sets = append(sets, slices.Concat(own, byPreferredLeader[leader]))
+	}
+	return sets
+}
+
+// listGuardDeficits describes each guard that can lead several shards whose floors together exceed both its capacity
+// and their previousFloors, which may be nil. Both lists have each shard's highest floors to come.
+func listGuardDeficits(
+	current *catalog.Catalog,
+	previousFloors, floors []uint64,
+	getCapacity capacityGetter,
+) (deficits []string) {
+	for _, member := range current.Members {
+		for _, shards := range listLeadableShards(current, member.ID) {
+			var previousRPS, floorRPS uint64
+			capacityRPS := uint64(math.MaxUint64)
+			for _, index := range shards {
+				floorRPS += floors[index]
+				capacityRPS = min(capacityRPS, getCapacity(&current.Shards[index]).Process)
+				if previousFloors != nil {
+					previousRPS += previousFloors[index]
+				}
+			}
+			if len(shards) < 2 || floorRPS <= previousRPS {
+				continue
+			}
+			subject := fmt.Sprintf("%s, which may lead the shards %v at once,", member.Name, shards)
+			if deficit := describeDeficit(subject, floorRPS, capacityRPS, guardAdvice); deficit != "" {
+				deficits = append(deficits, deficit)
+				break
+			}
+		}
+	}
+	return deficits
+}
+
+// enforceDecisionCapacity makes a command fail if it raises the floors of a shard or a guard beyond its capacity.
 func enforceDecisionCapacity(command control.Command, getCapacity capacityGetter) control.Command {
 	return func(current *catalog.Catalog, change *catalog.Change) error {
 		if err := command(current, change); err != nil {
@@ -59,16 +118,27 @@ func enforceDecisionCapacity(command control.Command, getCapacity capacityGetter
 			}
 			return getShardFloor(current, contract)
 		}
-		return control.CheckFloorSums(current.ListContracts(), next.ListContracts(), next.Plans.GetLatest().From, classify,
+		previousFloors, floors := make([]uint64, len(next.Shards)), make([]uint64, len(next.Shards))
+		err := control.CheckFloorSums(current.ListContracts(), next.ListContracts(), next.Plans.GetLatest().From, classify,
 			func(shard protocol.ShardID, sums control.FloorSums) error {
+				previousFloors[shard] = max(previousFloors[shard], sums.Before.Requests)
+				floors[shard] = max(floors[shard], sums.After.Requests)
 				if !sums.After.Exceeds(sums.Before) {
 					return nil
 				}
-				if deficit := describeDeficit(int(shard), sums.After.Requests, getCapacity(&current.Shards[shard])); deficit != "" {
+				capacityRPS := getCapacity(&current.Shards[shard]).Shard
+				if deficit := describeShardDeficit(int(shard), sums.After.Requests, capacityRPS); deficit != "" {
 					return errors.New(deficit)
 				}
 				return nil
 			})
+		if err != nil {
+			return err
+		}
+		if deficits := listGuardDeficits(next, previousFloors, floors, getCapacity); len(deficits) > 0 {
+			return errors.New(deficits[0])
+		}
+		return nil
 	}
 }
 
@@ -78,12 +148,13 @@ func addDecisionCapacity(
 	current *catalog.Catalog,
 	getCapacity capacityGetter,
 ) (deficits []string) {
-	for index, floorRPS := range sumShardFloors(current) {
+	floors := sumShardFloors(current)
+	for index, floorRPS := range floors {
 		load := &shards[index].ShardLoad
-		load.FloorRPS, load.CapacityRPS = floorRPS, getCapacity(&current.Shards[index])
-		if deficit := describeDeficit(index, load.FloorRPS, load.CapacityRPS); deficit != "" {
+		load.FloorRPS, load.CapacityRPS = floorRPS, getCapacity(&current.Shards[index]).Shard
+		if deficit := describeShardDeficit(index, load.FloorRPS, load.CapacityRPS); deficit != "" {
 			deficits = append(deficits, deficit)
 		}
 	}
-	return deficits
+	return append(deficits, listGuardDeficits(current, nil, floors, getCapacity)...)
 }

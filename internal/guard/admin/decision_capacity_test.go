@@ -6,52 +6,88 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/cli/config"
+	"github.com/floorguard/floorguard/internal/guard/capacity"
 	"github.com/floorguard/floorguard/internal/guard/control"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
 
-func TestFloorsMustFitTheDecisionCapacityOfTheirShard(t *testing.T) {
-	state := new(catalog.Catalog).Apply(&catalog.Change{
+// capacityFixture has a catalog whose changes must fit rates.
+type capacityFixture struct {
+	t     *testing.T
+	state *catalog.Catalog
+	rates capacity.Rates
+}
+
+func newCapacityFixture(t *testing.T, rates capacity.Rates, shards ...catalog.Shard) *capacityFixture {
+	return &capacityFixture{t: t, rates: rates, state: new(catalog.Catalog).Apply(&catalog.Change{
 		Settings: []catalog.Settings{catalog.DefaultSettings},
-		Shards:   []catalog.Shard{{ID: 0}, {ID: 1}},
+		Members:  []catalog.Member{{ID: 1, Name: "guard-1"}, {ID: 2, Name: "guard-2"}, {ID: 3, Name: "guard-3"}},
+		Shards:   shards,
 		Models:   []catalog.Model{{ID: 1, Name: "sim", LiveCapacityRPS: 1e6, LiveSlots: 1e6}},
-	})
-	capacityRPS := uint64(1000)
-	getCapacity := func(*catalog.Shard) uint64 { return capacityRPS }
-	execute := func(command control.Command) error {
-		after, err := control.Preview(state, protocol.Time(1_800_000_000*1e6), enforceDecisionCapacity(command, getCapacity))
-		if err == nil {
-			after.Models, state = state.Models, after // The catalog has no workers from which to sum the capacity.
-		}
-		return err
+	})}
+}
+
+func (f *capacityFixture) getRates(*catalog.Shard) capacity.Rates { return f.rates }
+
+func (f *capacityFixture) executeCommand(command control.Command) error {
+	after, err := control.Preview(f.state, protocol.Time(1_800_000_000*1e6), enforceDecisionCapacity(command, f.getRates))
+	if err == nil {
+		after.Models, f.state = f.state.Models, after // The catalog has no workers from which to sum the capacity.
 	}
-	applyFloor := func(tenant string, floorRPS uint32) error {
-		var body ApplyRequest
-		body.Tenants = []config.Tenant{
-			{Name: tenant, Contracts: []config.Contract{{Model: "sim", FloorRPS: floorRPS, DeadlineMS: 1000}}},
-		}
-		command, err := buildApplyCommand(body, nil)
-		require.NoError(t, err)
-		return execute(command)
+	return err
+}
+
+func (f *capacityFixture) applyFloor(tenant string, floorRPS uint32) error {
+	var body ApplyRequest
+	body.Tenants = []config.Tenant{
+		{Name: tenant, Contracts: []config.Contract{{Model: "sim", FloorRPS: floorRPS, DeadlineMS: 1000}}},
 	}
+	command, err := buildApplyCommand(body, nil)
+	require.NoError(f.t, err)
+	return f.executeCommand(command)
+}
+
+func TestFloorsMustFitAGuardThatLeadsAFailedGuardsShardToo(t *testing.T) {
+	f := newCapacityFixture(t, capacity.Rates{Shard: 1000, Process: 1500},
+		catalog.Shard{ID: 0, Replicas: []protocol.MemberID{1, 2, 3}},
+		catalog.Shard{ID: 1, Replicas: []protocol.MemberID{2, 3, 1}},
+		catalog.Shard{ID: 2, Replicas: []protocol.MemberID{3, 1, 2}})
+	require.NoError(t, f.applyFloor("first", 700))
+	require.ErrorContains(t, f.applyFloor("second", 501), "guard-1, which may lead the shards [0 1] at once, "+
+		"can decide about 1500 requests/s, which suffices for floors of 1200, not of 1201")
+	require.NoError(t, f.applyFloor("second", 500))
+	require.NoError(t, f.applyFloor("third", 500), "no guard leads three shards after one failure")
+
+	shards := make([]ShardStatus, 3)
+	require.Empty(t, addDecisionCapacity(shards, f.state, f.getRates))
+	f.rates.Process = 1000
+	require.Len(t, addDecisionCapacity(shards, f.state, f.getRates), 3)
+	require.NoError(t, f.applyFloor("first", 600), "a change that lowers a deficit")
+
+	f.rates.Process = 0
+	require.NoError(t, f.applyFloor("first", 800), "an unknown capacity")
+}
+
+func TestFloorsMustFitTheDecisionCapacityOfTheirShard(t *testing.T) {
+	f := newCapacityFixture(t, capacity.Rates{Shard: 1000}, catalog.Shard{ID: 0}, catalog.Shard{ID: 1})
 	require.ErrorContains(
 		t,
-		applyFloor("first", 801),
+		f.applyFloor("first", 801),
 		"about 1000 requests/s, which suffices for floors of 800, not of 801",
 	)
-	require.NoError(t, applyFloor("first", 800))
-	require.NoError(t, applyFloor("second", 300), "the other shard")
-	require.ErrorContains(t, execute(control.MoveTenant("second", state.FindTenant("first").Shard)), "not of 1100")
+	require.NoError(t, f.applyFloor("first", 800))
+	require.NoError(t, f.applyFloor("second", 300), "the other shard")
+	require.ErrorContains(t, f.executeCommand(control.MoveTenant("second", f.state.FindTenant("first").Shard)), "not of 1100")
 
 	shards := make([]ShardStatus, 2)
-	require.Empty(t, addDecisionCapacity(shards, state, getCapacity))
-	capacityRPS = 500
-	require.Len(t, addDecisionCapacity(shards, state, getCapacity), 1)
-	require.Equal(t, ShardLoad{CapacityRPS: 500, FloorRPS: 800}, shards[state.FindTenant("first").Shard].ShardLoad)
-	require.NoError(t, applyFloor("first", 700), "a change that lowers a deficit")
+	require.Empty(t, addDecisionCapacity(shards, f.state, f.getRates))
+	f.rates.Shard = 500
+	require.Len(t, addDecisionCapacity(shards, f.state, f.getRates), 1)
+	require.Equal(t, ShardLoad{CapacityRPS: 500, FloorRPS: 800}, shards[f.state.FindTenant("first").Shard].ShardLoad)
+	require.NoError(t, f.applyFloor("first", 700), "a change that lowers a deficit")
 
-	capacityRPS = 0
-	require.NoError(t, applyFloor("first", 5000), "an unknown capacity")
-	require.Empty(t, addDecisionCapacity(shards, state, getCapacity))
+	f.rates.Shard = 0
+	require.NoError(t, f.applyFloor("first", 5000), "an unknown capacity")
+	require.Empty(t, addDecisionCapacity(shards, f.state, f.getRates))
 }

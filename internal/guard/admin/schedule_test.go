@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/cli/config"
+	"github.com/floorguard/floorguard/internal/guard/capacity"
 	"github.com/floorguard/floorguard/internal/guard/control"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
@@ -169,7 +170,7 @@ func BenchmarkChecksAtTheContractLimit(b *testing.B) {
 	require.NoError(b, err)
 	command, err := buildApplyCommand(ApplyRequest{TenantsFile: *file}, nil)
 	require.NoError(b, err)
-	command = enforceDecisionCapacity(command, func(*catalog.Shard) uint64 { return 0 })
+	command = enforceDecisionCapacity(command, func(*catalog.Shard) capacity.Rates { return capacity.Rates{} })
 	for _, isStaggered := range []bool{false, true} {
 		current := newCatalogAtTheContractLimit(isStaggered)
 		b.Run(fmt.Sprint("apply/staggered=", isStaggered), func(b *testing.B) {

@@ -130,7 +130,7 @@ func planEvacuation(status *Status, id int) (moves []PlannedMove, err error) {
 		})
 		index := slices.IndexFunc(targets, func(t *target) bool {
 			return t.LeaderReported &&
-				(placement.FloorRPS == 0 || describeDeficit(t.ID, t.FloorRPS+placement.FloorRPS, t.CapacityRPS) == "")
+				(placement.FloorRPS == 0 || describeShardDeficit(t.ID, t.FloorRPS+placement.FloorRPS, t.CapacityRPS) == "")
 		})
 		if index < 0 {
 			return nil, fmt.Errorf("no other shard has a leader and the decision capacity for the floors of tenant %q, "+

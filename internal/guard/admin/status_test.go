@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/floorguard/floorguard/internal/guard/capacity"
 	"github.com/floorguard/floorguard/internal/guard/stats"
 	learnerclient "github.com/floorguard/floorguard/internal/learner/client"
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -48,7 +49,7 @@ func buildTestStatus(current *catalog.Catalog, edit func(*replicaReport)) *Statu
 		reports[report.Group] = []replicaReport{report}
 	}
 	edit(&reports[1][0])
-	return buildStatus(current, 1, true, false, reports, func(*catalog.Shard) uint64 { return 0 })
+	return buildStatus(current, 1, true, false, reports, func(*catalog.Shard) capacity.Rates { return capacity.Rates{} })
 }
 
 func TestIncompleteReplicaIsAProblem(t *testing.T) {

@@ -80,14 +80,25 @@ func (e *Estimator) AddLostShare(share float64) {
 	e.lostShares = append(e.lostShares[max(len(e.lostShares)+1-lostShareCount, 0):], share)
 }
 
-// GetRate returns the requests a second on coreCount cores, or 0 without a measurement.
-func (e *Estimator) GetRate(coreCount int) uint64 {
+// Rates are in requests a second, and 0 if unknown.
+type Rates struct {
+	// Shard bounds one shard, which one goroutine decides. Process bounds all shards that a guard leads together.
+	Shard, Process uint64
+}
+
+// GetRates returns the rates on coreCount cores.
+func (e *Estimator) GetRates(coreCount int) Rates {
 	if e.best.Total == 0 {
-		return 0
+		return Rates{}
 	}
-	rate := 1 / max(decideMultiple*e.best.Decide.Seconds(), totalMultiple*e.best.Total.Seconds()/float64(coreCount))
+	share := 1.0
 	if len(e.lostShares) == lostShareCount {
-		rate *= 1 - slices.Min(e.lostShares)
+		share -= slices.Min(e.lostShares)
 	}
-	return max(uint64(rate), 1)
+	convertToRate := func(seconds float64) uint64 { return max(uint64(1/seconds*share), 1) }
+	processSeconds := totalMultiple * e.best.Total.Seconds() / float64(coreCount)
+	return Rates{
+		Shard:   convertToRate(max(decideMultiple*e.best.Decide.Seconds(), processSeconds)),
+		Process: convertToRate(processSeconds),
+	}
 }

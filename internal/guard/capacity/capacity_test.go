@@ -22,19 +22,19 @@ func TestCalibrationAdmitsAndCompletesItsRequests(t *testing.T) {
 
 func TestRateFollowsTheCoresAndOnlyALastingStarvation(t *testing.T) {
 	var estimator Estimator
-	require.Zero(t, estimator.GetRate(4))
+	require.Zero(t, estimator.GetRates(4).Shard)
 	estimator.AddCosts(Costs{Decide: time.Microsecond, Total: 2 * time.Microsecond})
 	estimator.AddCosts(Costs{Decide: 5 * time.Microsecond, Total: 9 * time.Microsecond})
-	require.InDelta(t, 1e6/decideMultiple, estimator.GetRate(16), 1)
-	require.InDelta(t, 1e6/(2*totalMultiple), estimator.GetRate(1), 1)
+	require.InDelta(t, 1e6/decideMultiple, estimator.GetRates(16).Shard, 1)
+	require.InDelta(t, 1e6/(2*totalMultiple), estimator.GetRates(1).Shard, 1)
 
-	fullRate := estimator.GetRate(16)
+	fullRate := estimator.GetRates(16).Shard
 	for range lostShareCount - 1 {
 		estimator.AddLostShare(0.9)
-		require.Equal(t, fullRate, estimator.GetRate(16))
+		require.Equal(t, fullRate, estimator.GetRates(16).Shard)
 	}
 	estimator.AddLostShare(0.8)
-	require.InDelta(t, fullRate/5, estimator.GetRate(16), 1)
+	require.InDelta(t, fullRate/5, estimator.GetRates(16).Shard, 1)
 	estimator.AddLostShare(0)
-	require.Equal(t, fullRate, estimator.GetRate(16))
+	require.Equal(t, fullRate, estimator.GetRates(16).Shard)
 }

@@ -99,8 +99,8 @@ type Server[C Conn] struct {
 	WorkRate atomic.Uint64
 	// StealPercent is its protocol.Pong.StealPercent.
 	StealPercent atomic.Uint32
-	// DecisionCapacity is its protocol.Pong.DecisionCapacity.
-	DecisionCapacity atomic.Uint64
+	// DecisionCapacity and ProcessCapacity are those of its protocol.Pong.
+	DecisionCapacity, ProcessCapacity atomic.Uint64
 	// CacheSecret, unless nil, goes to guards and workers.
 	CacheSecret atomic.Pointer[protocol.DatedCacheSecret]
 
@@ -275,6 +275,7 @@ func (s *Server[C]) newPong(sent time.Duration) *protocol.Pong {
 		WorkRate:         s.WorkRate.Load(),
 		StealPercent:     uint8(s.StealPercent.Load()),
 		DecisionCapacity: s.DecisionCapacity.Load(),
+		ProcessCapacity:  s.ProcessCapacity.Load(),
 		Leaders:          *s.leaders.Load(),
 	}
 }

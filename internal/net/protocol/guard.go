@@ -117,6 +117,8 @@ type Pong struct {
 	StealPercent uint8
 	// DecisionCapacity is the requests a second that the guard could decide for a shard, or 0 if that is unknown.
 	DecisionCapacity uint64
+	// ProcessCapacity is the same for all of its shards together. It is 0 before cluster version 1.
+	ProcessCapacity uint64
 	// Leaders has one element for each group of which this guard knows a term.
 	Leaders []Leader
 	// SilentPeers are the guards that do not answer this one's pings. It is empty unless a guard sent the Ping.
@@ -148,6 +150,11 @@ func (p *Pong) Code(c *codec.Coder) {
 	codec.Slice(c, &p.Routes)
 	codec.Flags(c, &p.HasGateway, &p.ShouldWorkerStay)
 	p.CacheSecret.Code(c)
+	if c.GetClusterVersion() >= 1 {
+		codec.Uint(c, &p.ProcessCapacity)
+	} else if c.IsDecoding() {
+		p.ProcessCapacity = 0
+	}
 }
 
 // Route says that a guard reaches the guard To through RelayCount others.
