@@ -21,3 +21,8 @@ the next heartbeat restores it.
 A later `-stress` run failed 1 of 1,500 seeds (2602). The only guard paused, lost power twice, and was then cut off. Two workers kept a half-open connection until their 700 ms timeout, and
 no heartbeat of theirs arrived for 1.5 s. A shorter timeout would probably lower the rate, at the price of more handshakes in each outage.
 With that timeout at 450 ms, seed 2602 passes, but the same 1,500 seeds (2000 to 3499) still have one failure, seed 2985, which was not traced. So the timeout is unchanged.
+
+## Listed again
+
+A false shortfall breaks P2 whatever its cause, so it is a known issue again. `TestRepeatedGuardFaultsCauseNoFalseShortfall` searches the seeds. Of those from 2000 to 3499, three failed both before and after
+the [bound on a search's heartbeats](late-answers-multiply-heartbeats.md); they were different ones, and were not traced.

@@ -24,3 +24,10 @@ func TestPartialPartitionDelaysNoRequestOfAnotherCell(t *testing.T) {
 		}
 	})
 }
+
+// The failing seeds change with the simulated traffic.
+func TestRepeatedGuardFaultsCauseNoFalseShortfall(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "in 1 of 500 seeds", func(t *testing.T) {
+		runSeedCount(t, 3500, simulation.DrawStressScenario)
+	})
+}
