@@ -22,11 +22,13 @@ func (c *tokenCursor) classifyField(key string) textKind {
 	return noText
 }
 
+// isReasoningLabel takes a JSON string without its quotes. One with an escape sequence may be any type.
+func isReasoningLabel(text string) bool {
+	return text == "thinking" || text == "reasoning_text" || strings.IndexByte(text, '\\') >= 0
+}
+
 // countReasoningBlockTokens returns the tokens of the reasoning in the content of a message or an item.
 func countReasoningBlockTokens(message string) (tokenCount int) {
-	if !strings.Contains(message, `"thinking"`) && !strings.Contains(message, `"reasoning_text"`) {
-		return 0
-	}
 	for _, block := range gjson.Get(message, "content").ForEach {
 		var text gjson.Result
 		switch block.Get("type").Str {

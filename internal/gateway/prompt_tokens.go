@@ -27,6 +27,8 @@ type tokenCursor struct {
 	multibyteTokens int
 	// hasBlocks says that the API has typed blocks or items for reasoning, tool calls and their results.
 	hasBlocks bool
+	// hasReasoningLabel says that the current message has a label that may be the type of a block of reasoning.
+	hasReasoningLabel bool
 }
 
 // textKind says which strings of a JSON value the model reads.
@@ -108,6 +110,7 @@ func (c *tokenCursor) countMessageTokens() (tokenCount, earlierReasoningCount in
 		var messageCount, messageReasoningCount int
 		var isUser, hasOtherRole bool
 		messageStart := c.Offset
+		c.hasReasoningLabel = false
 		for c.Enter(); c.NextItem(); {
 			key, _ := c.ReadKey()
 			c.Peek()
@@ -122,7 +125,7 @@ func (c *tokenCursor) countMessageTokens() (tokenCount, earlierReasoningCount in
 				hasOtherRole = hasOtherRole || !isUser
 			}
 		}
-		if c.hasBlocks {
+		if c.hasReasoningLabel {
 			blockCount := min(countReasoningBlockTokens(c.Text[messageStart:c.Offset]), messageCount)
 			messageCount, messageReasoningCount = messageCount-blockCount, messageReasoningCount+blockCount
 		}
@@ -142,7 +145,11 @@ func (c *tokenCursor) countTokens(kind textKind) (tokenCount int) {
 		c.SkipValue()
 		return 0
 	case first == '"':
-		tokenCount, multibyteCount := countTextTokens(c.ReadString())
+		text := c.ReadString()
+		if kind == labelText && c.hasBlocks && isReasoningLabel(text) {
+			c.hasReasoningLabel = true
+		}
+		tokenCount, multibyteCount := countTextTokens(text)
 		if kind == labelText && tokenCount <= maxLabelTokens {
 			return 0
 		}

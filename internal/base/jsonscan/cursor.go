@@ -1,6 +1,7 @@
 package jsonscan
 
 import (
+	"math/bits"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -39,7 +40,25 @@ func (c *Cursor) NextItem() bool {
 
 // ReadString moves past the string at the cursor, and returns what lies between its quotes.
 func (c *Cursor) ReadString() string {
+	text, _ := c.readString()
+	return text
+}
+
+// readString is ReadString. isPlain, if true, says that the string has no escape sequence.
+func (c *Cursor) readString() (text string, isPlain bool) {
+	const shortBytes = 2 * wordBytes // Most keys and labels end within them, and then cost no call.
 	start := c.Offset + 1
+	for offset := start; offset < start+shortBytes && offset+wordBytes <= len(c.Text); offset += wordBytes {
+		word := loadWord(c.Text, offset)
+		quotes, backslashes := word^'"'*lowBits, word^'\\'*lowBits
+		if found := ((quotes-lowBits)&^quotes | (backslashes-lowBits)&^backslashes) & highBits; found != 0 {
+			if end := offset + bits.TrailingZeros64(found)/8; c.Text[end] == '"' {
+				c.Offset = end + 1
+				return c.Text[start:end], true
+			}
+			break
+		}
+	}
 	for end := start; ; end++ {
 		end += strings.IndexByte(c.Text[end:], '"')
 		backslashCount := 0
@@ -48,7 +67,7 @@ func (c *Cursor) ReadString() string {
 		}
 		if backslashCount%2 == 0 {
 			c.Offset = end + 1
-			return c.Text[start:end]
+			return c.Text[start:end], false
 		}
 	}
 }
@@ -56,8 +75,8 @@ func (c *Cursor) ReadString() string {
 // ReadKey moves past the key at the cursor, and returns it decoded.
 func (c *Cursor) ReadKey() (key string, isEscaped bool) {
 	start := c.Offset
-	key = c.ReadString()
-	if strings.IndexByte(key, '\\') < 0 {
+	key, isPlain := c.readString()
+	if isPlain || strings.IndexByte(key, '\\') < 0 {
 		return key, false
 	}
 	return gjson.Parse(c.Text[start:c.Offset]).Str, true

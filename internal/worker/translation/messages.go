@@ -7,41 +7,47 @@ import (
 	"strings"
 
 	"github.com/tidwall/gjson"
+
+	"github.com/floorguard/floorguard/internal/base/jsonscan"
 )
 
 // messagesDialect is Anthropic's Messages API.
 type messagesDialect struct{ *Translator }
 
-func (messagesDialect) recordField(string, gjson.Result) {}
+func (messagesDialect) recordField(string, jsonscan.Value) {}
 
 var chatToolChoices = map[string]string{"auto": `"auto"`, "any": `"required"`, "none": `"none"`}
 
-func (d messagesDialect) readField(chat *chatRequest, name string, value gjson.Result) bool {
+func (d messagesDialect) readField(chat *chatRequest, name string, value jsonscan.Value) bool {
 	switch name {
 	case "stop_sequences":
-		chat.setField("stop", value.Raw)
+		chat.setField("stop", string(value))
 	case "tools":
 		chat.setTools(value, "custom", "input_schema")
 	case "tool_choice":
-		if choiceType := value.Get("type").Str; choiceType == "tool" {
+		if choiceType := value.Get("type").DecodeText(); choiceType == "tool" {
 			chat.setNamedToolChoice(value)
 		} else if chatToolChoices[choiceType] != "" {
 			chat.setField(name, chatToolChoices[choiceType])
 		} else {
 			chat.refuseType(value, `"auto", "any", "tool" or "none"`)
 		}
-		if value.Get("disable_parallel_tool_use").Bool() {
+		if gjson.Get(string(value), "disable_parallel_tool_use").Bool() {
 			chat.setField("parallel_tool_calls", "false")
 		}
 	case "output_config":
 		chat.setFormat(value.Get("format"))
-		chat.setField("reasoning_effort", value.Get("effort").Raw)
+		chat.setField("reasoning_effort", string(value.Get("effort")))
 	case "thinking":
-		chat.thinkingSwitch = strconv.FormatBool(value.Get("type").Str != "disabled")
-		chat.setField("thinking_budget_tokens", value.Get("budget_tokens").Raw)
+		chat.thinkingSwitch = strconv.FormatBool(value.Get("type").DecodeText() != "disabled")
+		chat.setField("thinking_budget_tokens", string(value.Get("budget_tokens")))
 	case "context_management": // The chat template decides which reasoning stays in the prompt.
-		for _, edit := range value.Get("edits").ForEach {
-			if !strings.HasPrefix(edit.Get("type").Str, "clear_thinking") {
+		edits := value.Get("edits")
+		if !edits.IsNull() {
+			chat.requireArray(edits)
+		}
+		for edit := range edits.Elements {
+			if !strings.HasPrefix(edit.Get("type").DecodeText(), "clear_thinking") {
 				chat.refuseType(edit, `an edit of the type "clear_thinking"`)
 			}
 		}
@@ -51,35 +57,42 @@ func (d messagesDialect) readField(chat *chatRequest, name string, value gjson.R
 	return true
 }
 
-func (d messagesDialect) readPrompt(chat *chatRequest, messages gjson.Result) {
-	addImage := func(role string, block gjson.Result) {
-		switch sourceType := block.Get("source.type").Str; {
-		case block.Get("type").Str != "image":
+func (d messagesDialect) readPrompt(chat *chatRequest, messages jsonscan.Value) {
+	addImage := func(role string, block jsonscan.Value) {
+		switch sourceType := block.Get("source").Get("type").DecodeText(); {
+		case block.Get("type").DecodeText() != "image":
 			chat.refuseType(block, `"text", "image", a user's "tool_result", or an assistant's "tool_use" or "thinking"`)
 		case sourceType == "url":
 			chat.addPart(role, chatPart{imageURL: chat.requireString(block, "source.url")})
 		case sourceType == "base64":
 			mediaType, data := chat.requireString(block, "source.media_type"), chat.requireString(block, "source.data")
-			chat.addPart(role, chatPart{imageURL: `"data:` + mediaType[1:len(mediaType)-1] + ";base64," + data[1:]})
+			var part chatPart
+			if !chat.isCheckOnly {
+				part.imageURL = `"data:` + mediaType[1:len(mediaType)-1] + ";base64," + data[1:]
+			}
+			chat.addPart(role, part)
 		default:
 			chat.refuseType(block.Get("source"), `an image source of the type "base64" or "url"`)
 		}
 	}
-	addBlock := func(role string, block gjson.Result) {
-		switch role + " " + block.Get("type").Str {
-		case "user tool_result":
+	addBlock := func(role string, block jsonscan.Value) {
+		switch blockType := block.Get("type").DecodeText(); {
+		case role == "user" && blockType == "tool_result":
 			chat.addToolResult(chat.requireString(block, "tool_use_id"), block.Get("content"), addImage)
-		case "assistant tool_use":
-			arguments := gjson.AppendJSONString(nil, cmp.Or(block.Get("input").Raw, "{}"))
+		case role == "assistant" && blockType == "tool_use":
+			var arguments []byte
+			if !chat.isCheckOnly {
+				arguments = gjson.AppendJSONString(nil, string(cmp.Or(block.Get("input"), "{}")))
+			}
 			chat.addToolCall(chat.requireString(block, "id"), chat.requireString(block, "name"), string(arguments))
-		case "assistant thinking":
+		case role == "assistant" && blockType == "thinking":
 			chat.addReasoning(chat.requireString(block, "thinking"))
-		case "assistant redacted_thinking": // Only its provider can read it.
+		case role == "assistant" && blockType == "redacted_thinking": // Only its provider can read it.
 		default:
 			addImage(role, block)
 		}
 	}
-	for _, message := range chat.requireArray(messages) {
+	for message := range chat.requireArray(messages).Elements {
 		chat.addContent(chat.readRole(message), message.Get("content"), addBlock)
 	}
 	if last := chat.getPrefill(); last != nil && slices.ContainsFunc(last.parts, hasText) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"github.com/floorguard/floorguard/internal/base/jsonscan"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
@@ -35,11 +36,11 @@ func (e *FieldError) Error() string { return fmt.Sprintf("the field %q %s", e.Na
 // dialect is one API's side of a translation.
 type dialect interface {
 	// readField adds a top-level field, other than the prompt, to the chat. It returns false for an unknown one.
-	readField(chat *chatRequest, name string, value gjson.Result) bool
+	readField(chat *chatRequest, name string, value jsonscan.Value) bool
 	// recordField copies a top-level field if the response repeats it.
-	recordField(name string, value gjson.Result)
+	recordField(name string, value jsonscan.Value)
 	// readPrompt adds the conversation.
-	readPrompt(chat *chatRequest, prompt gjson.Result)
+	readPrompt(chat *chatRequest, prompt jsonscan.Value)
 	encoder
 }
 
@@ -77,6 +78,7 @@ func TranslateRequest(endpoint protocol.Endpoint, body []byte, extraFields []str
 	if chat.err != nil {
 		return nil, nil, chat.err
 	}
+	t.modelJSON = strings.Clone(t.modelJSON)
 	return chat.encodeBody(len(body)), t, nil
 }
 
@@ -95,40 +97,43 @@ func readRequest(endpoint protocol.Endpoint, body []byte, isExtraField func(stri
 	}
 	t.encoder = source
 	chat := &chatRequest{isCheckOnly: isExtraField == nil}
-	var prompt, system gjson.Result
-	for key, value := range gjson.Parse(unsafe.String(unsafe.SliceData(body), len(body))).ForEach {
-		if value.Type == gjson.Null {
+	var prompt, system jsonscan.Value
+	text := strings.Trim(unsafe.String(unsafe.SliceData(body), len(body)), jsonSpace)
+	for name, value := range jsonscan.Value(text).Members {
+		if value.IsNull() {
 			continue
 		}
-		chat.field = key.Str
-		switch name := key.Str; {
+		switch chat.field = name; {
 		case name == "model":
-			t.modelJSON = strings.Clone(chat.requireString(value, "@this"))
+			if !value.IsString() {
+				chat.refuse("must be a string")
+			}
+			t.modelJSON = string(value)
 			chat.setField(name, t.modelJSON)
 		case name == api.PromptField:
 			prompt = value
 		case name == api.SystemField:
 			system = value
 		case slices.Contains(api.LimitFields, name):
-			chat.setField("max_tokens", value.Raw)
-		case slices.Contains(api.StatefulFields, name) && (value.Type == gjson.False || value.Raw == "[]"):
+			chat.setField("max_tokens", string(value))
+		case slices.Contains(api.StatefulFields, name) && (value == "false" || value == "[]"):
 		case source.readField(chat, name, value), slices.Contains(droppedFields, name):
 		case slices.Contains(copiedFields, name), !chat.isCheckOnly && isExtraField(name):
-			chat.setField(name, value.Raw)
+			chat.setField(name, string(value))
 		case !chat.isCheckOnly:
 			chat.refuse("is not supported in %s", api.Path)
 		}
 		if chat.err != nil {
 			return chat, nil
 		} else if !chat.isCheckOnly {
-			source.recordField(key.Str, value)
+			source.recordField(name, value)
 		}
 	}
 	chat.checkToolChoice()
 	if chat.thinkingSwitch != "" {
 		chat.setField(TemplateArgumentsField, AddThinkingSwitch(chat.getField(TemplateArgumentsField), chat.thinkingSwitch))
 	}
-	if chat.field = api.SystemField; system.Exists() && system.Raw != `""` && system.Raw != "[]" {
+	if chat.field = api.SystemField; system != "" && system != `""` && system != "[]" {
 		chat.addContent("system", system, nil)
 	}
 	chat.field = api.PromptField
@@ -147,32 +152,36 @@ func (c *chatRequest) refuse(format string, arguments ...any) {
 }
 
 // refuseType takes a block, an item or a tool.
-func (c *chatRequest) refuseType(value gjson.Result, expected string) {
-	c.refuse("has the unsupported type %.*q, expected %s", maxQuotedRunes, value.Get("type").Str, expected)
+func (c *chatRequest) refuseType(value jsonscan.Value, expected string) {
+	c.refuse("has the unsupported type %.*q, expected %s", maxQuotedRunes, value.Get("type").DecodeText(), expected)
 }
 
-// requireString returns the JSON of the member at path.
-func (c *chatRequest) requireString(object gjson.Result, path string) string {
-	value := object.Get(path)
-	if value.Type != gjson.String {
-		c.refuse("has an element of the type %.*q without the string %q", maxQuotedRunes, object.Get("type").Str, path)
+// requireString returns the JSON of the member at path, which has one name or two with a dot between them.
+func (c *chatRequest) requireString(object jsonscan.Value, path string) string {
+	name, innerName, isNested := strings.Cut(path, ".")
+	value := object.Get(name)
+	if isNested {
+		value = value.Get(innerName)
+	}
+	if !value.IsString() {
+		c.refuse("has an element of the type %.*q without the string %q", maxQuotedRunes,
+			object.Get("type").DecodeText(), path)
 		return `""`
 	}
-	return value.Raw
+	return string(value)
 }
 
-// requireArray returns an iterator over the elements of value.
-func (c *chatRequest) requireArray(value gjson.Result) func(func(_, element gjson.Result) bool) {
+// requireArray returns value, which has no Elements if it is refused.
+func (c *chatRequest) requireArray(value jsonscan.Value) jsonscan.Value {
 	if !value.IsArray() {
-		c.refuse("has %.*s, expected an array", maxQuotedRunes, value.Raw)
-		value = gjson.Result{}
+		c.refuse("has %.*s, expected an array", maxQuotedRunes, string(value))
 	}
-	return value.ForEach
+	return value
 }
 
 // readRole returns the chat's role for a message.
-func (c *chatRequest) readRole(message gjson.Result) string {
-	switch role := message.Get("role").Str; role {
+func (c *chatRequest) readRole(message jsonscan.Value) string {
+	switch role := message.Get("role").DecodeText(); role {
 	case "user", "assistant":
 		return role
 	case "system", "developer":
@@ -225,17 +234,17 @@ func (c *chatRequest) addPart(role string, part chatPart) {
 	}
 }
 
-// addContent takes a string or an array of blocks. addBlock, unless nil, gets the blocks other than text.
-func (c *chatRequest) addContent(role string, content gjson.Result, addBlock func(role string, block gjson.Result)) {
-	if content.Type == gjson.String {
-		c.addPart(role, chatPart{text: content.Raw})
+// addContent takes a string or an array of blocks. addBlock, unless nil, gets role and each block other than text.
+func (c *chatRequest) addContent(role string, content jsonscan.Value, addBlock func(string, jsonscan.Value)) {
+	if content.IsString() {
+		c.addPart(role, chatPart{text: string(content)})
 		return
 	}
-	if role == "user" && content.IsArray() && strings.Trim(content.Raw, "[]"+jsonSpace) == "" {
+	if role == "user" && content.IsArray() && strings.Trim(string(content), "[]"+jsonSpace) == "" {
 		c.getMessage(role) // Without its turn, the previous answer would be continued.
 	}
-	for _, block := range c.requireArray(content) {
-		switch blockType := block.Get("type").Str; {
+	for block := range c.requireArray(content).Elements {
+		switch blockType := block.Get("type").DecodeText(); {
 		case blockType == "text", blockType == "input_text", blockType == "output_text":
 			c.addPart(role, chatPart{text: c.requireString(block, "text")})
 		case addBlock == nil:
@@ -265,18 +274,18 @@ func (c *chatRequest) addToolCall(id, name, arguments string) {
 }
 
 // addToolResult takes the JSON string of a call's ID. content may be absent.
-func (c *chatRequest) addToolResult(id string, content gjson.Result, addBlock func(string, gjson.Result)) {
+func (c *chatRequest) addToolResult(id string, content jsonscan.Value, addBlock func(string, jsonscan.Value)) {
 	c.addMessage(chatMessage{role: "tool", toolCallID: id})
-	if content.Type != gjson.Null {
+	if !content.IsNull() {
 		c.addContent("tool", content, addBlock)
 	}
 }
 
 // setTools takes tools of the type toolType, which may be implicit. A server would run any other itself.
-func (c *chatRequest) setTools(tools gjson.Result, toolType, schemaField string) {
+func (c *chatRequest) setTools(tools jsonscan.Value, toolType, schemaField string) {
 	var encoded []string
-	for _, tool := range c.requireArray(tools) {
-		if stated := tool.Get("type"); stated.Type != gjson.Null && stated.Str != toolType {
+	for tool := range c.requireArray(tools).Elements {
+		if stated := tool.Get("type"); !stated.IsNull() && stated.DecodeText() != toolType {
 			c.refuseType(tool, fmt.Sprintf("%q: only tools that the client runs are supported", toolType))
 		}
 		encoded = append(encoded, `{"type":"function","function":{"name":`+c.requireString(tool, "name")+
@@ -288,34 +297,34 @@ func (c *chatRequest) setTools(tools gjson.Result, toolType, schemaField string)
 	}
 }
 
-func (c *chatRequest) setNamedToolChoice(choice gjson.Result) {
+func (c *chatRequest) setNamedToolChoice(choice jsonscan.Value) {
 	c.setField("tool_choice", `{"type":"function","function":{"name":`+c.requireString(choice, "name")+"}}")
 }
 
 // checkToolChoice follows all fields.
 func (c *chatRequest) checkToolChoice() {
 	c.field = "tool_choice"
-	choice := gjson.Parse(c.getField(c.field))
+	choice := jsonscan.Value(c.getField(c.field))
 	switch {
-	case !choice.Exists(), choice.Str == "auto", choice.Str == "none":
-	case !choice.IsObject() && choice.Str != "required":
+	case choice == "", choice.DecodeText() == "auto", choice.DecodeText() == "none":
+	case !choice.IsObject() && choice.DecodeText() != "required":
 		c.refuse(`must be "auto", "none", "required" or a tool`)
 	case c.getField("tools") == "":
 		c.refuse(`requires a call, but the request has no "tools"`)
-	case choice.IsObject() && FindTool(c.getField("tools"), choice.Get("function.name").Str) == "":
+	case choice.IsObject() && FindTool(c.getField("tools"), choice.Get("function").Get("name").DecodeText()) == "":
 		c.refuse(`names a tool that is not in "tools"`)
 	}
 }
 
 // setFormat takes the form of an output format that both APIs have.
-func (c *chatRequest) setFormat(format gjson.Result) {
-	switch formatType := format.Get("type").Str; {
-	case format.Type == gjson.Null, formatType == "text":
+func (c *chatRequest) setFormat(format jsonscan.Value) {
+	switch formatType := format.Get("type").DecodeText(); {
+	case format.IsNull(), formatType == "text":
 	case formatType == "json_object":
 		c.setField("response_format", `{"type":"json_object"}`)
 	case formatType == "json_schema":
 		name := `"output"`
-		if format.Get("name").Type != gjson.Null {
+		if !format.Get("name").IsNull() {
 			name = c.requireString(format, "name")
 		}
 		c.setField("response_format", `{"type":"json_schema","json_schema":{"name":`+name+
@@ -327,11 +336,11 @@ func (c *chatRequest) setFormat(format gjson.Result) {
 }
 
 // formatMember returns a member after a comma, or "" for an absent or null value.
-func formatMember(name string, value gjson.Result) string {
-	if value.Type == gjson.Null {
+func formatMember(name string, value jsonscan.Value) string {
+	if value.IsNull() {
 		return ""
 	}
-	return `,"` + name + `":` + value.Raw
+	return `,"` + name + `":` + string(value)
 }
 
 // getPrefill returns the last message if that is the assistant's, or nil.

@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"github.com/tidwall/gjson"
+
+	"github.com/floorguard/floorguard/internal/base/jsonscan"
 )
 
 // maxRepeatedBytes is the largest field of a request that its response repeats. A stream has it three times.
@@ -30,42 +32,42 @@ func newResponsesDialect(t *Translator) *responsesDialect {
 	return &responsesDialect{Translator: t, repeatedFields: slices.Clone(repeatedDefaults)}
 }
 
-func (d *responsesDialect) recordField(name string, value gjson.Result) {
+func (d *responsesDialect) recordField(name string, value jsonscan.Value) {
 	index := slices.IndexFunc(d.repeatedFields, func(field chatField) bool { return field.name == name })
-	if index >= 0 && len(value.Raw) > maxRepeatedBytes {
+	if index >= 0 && len(string(value)) > maxRepeatedBytes {
 		d.repeatedFields[index].value = ""
 	} else if index >= 0 {
 		d.repeatedFields[index].value = strings.Clone(
-			gjson.Get(value.Raw, "@ugly").Raw,
+			gjson.Get(string(value), "@ugly").Raw,
 		) // A line break would end an event's data.
 	}
 }
 
-func (d *responsesDialect) readField(chat *chatRequest, name string, value gjson.Result) bool {
+func (d *responsesDialect) readField(chat *chatRequest, name string, value jsonscan.Value) bool {
 	switch name {
 	case "tools":
 		chat.setTools(value, "function", "parameters")
 	case "tool_choice":
-		if value.Type == gjson.String {
-			chat.setField(name, value.Raw)
-		} else if value.Get("type").Str == "function" {
+		if value.IsString() {
+			chat.setField(name, string(value))
+		} else if value.Get("type").DecodeText() == "function" {
 			chat.setNamedToolChoice(value)
 		} else {
 			chat.refuseType(value, `"function", or a string`)
 		}
 	case "text":
 		chat.setFormat(value.Get("format"))
-		chat.setField("verbosity", value.Get("verbosity").Raw)
+		chat.setField("verbosity", string(value.Get("verbosity")))
 	case "reasoning":
-		chat.setField("reasoning_effort", value.Get("effort").Raw)
+		chat.setField("reasoning_effort", string(value.Get("effort")))
 	case "include": // The other values are about the provider's own tools, and its encrypted reasoning.
-		if strings.Contains(value.Raw, "logprobs") {
+		if strings.Contains(string(value), "logprobs") {
 			chat.refuse("asks for logprobs, which only /v1/chat/completions and /v1/completions return")
 		}
 	case "top_logprobs":
-		return value.Raw == "0"
+		return value == "0"
 	case "truncation":
-		if value.Str != "disabled" {
+		if value.DecodeText() != "disabled" {
 			chat.refuse(`must be "disabled"`)
 		}
 	default:
@@ -74,13 +76,13 @@ func (d *responsesDialect) readField(chat *chatRequest, name string, value gjson
 	return true
 }
 
-func (d *responsesDialect) readPrompt(chat *chatRequest, input gjson.Result) {
-	if input.Type == gjson.String {
+func (d *responsesDialect) readPrompt(chat *chatRequest, input jsonscan.Value) {
+	if input.IsString() {
 		chat.addContent("user", input, nil)
 		return
 	}
-	addPart := func(role string, part gjson.Result) {
-		switch part.Get("type").Str {
+	addPart := func(role string, part jsonscan.Value) {
+		switch part.Get("type").DecodeText() {
 		case "input_image":
 			chat.addPart(role, chatPart{imageURL: chat.requireString(part, "image_url")})
 		case "refusal":
@@ -89,9 +91,9 @@ func (d *responsesDialect) readPrompt(chat *chatRequest, input gjson.Result) {
 			chat.refuseType(part, `"input_text", "output_text" or "input_image"`)
 		}
 	}
-	for _, element := range chat.requireArray(input) {
-		switch itemType := element.Get("type").Str; {
-		case itemType == "item_reference", itemType == "" && !element.Get("role").Exists() && element.Get("id").Exists():
+	for element := range chat.requireArray(input).Elements {
+		switch itemType := element.Get("type").DecodeText(); {
+		case itemType == "item_reference", itemType == "" && element.Get("role") == "" && element.Get("id") != "":
 			chat.refuse(`refers to a stored item, but this service keeps no state between requests: send the item ` +
 				`itself; the AI SDK does so with providerOptions: {openai: {store: false}}, or with openai.chat(MODEL)`)
 		case itemType == "message", itemType == "":
@@ -102,8 +104,8 @@ func (d *responsesDialect) readPrompt(chat *chatRequest, input gjson.Result) {
 		case itemType == "function_call_output":
 			chat.addToolResult(chat.requireString(element, "call_id"), element.Get("output"), addPart)
 		case itemType == "reasoning":
-			for _, part := range element.Get("content").ForEach {
-				if part.Get("type").Str == "reasoning_text" {
+			for part := range element.Get("content").Elements {
+				if part.Get("type").DecodeText() == "reasoning_text" {
 					chat.addReasoning(chat.requireString(part, "text"))
 				}
 			}
