@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
@@ -31,6 +32,8 @@ type floorLeader struct {
 	// maxUndecidedCount is the longest queue of attempts, and maxConformingDelay the slowest such admission.
 	maxUndecidedCount  int
 	maxConformingDelay time.Duration
+	// createKey, unless nil, returns the Idempotency-Key of the next request, or nil for none.
+	createKey func(isDuplicate bool) []byte
 }
 
 func newFloorLeader(t *testing.T, floor, credit uint32, roundTrip time.Duration) *floorLeader {
@@ -47,7 +50,14 @@ func newFloorLeader(t *testing.T, floor, credit uint32, roundTrip time.Duration)
 // offer submits newCount new requests and duplicateCount duplicates at once, and runs for duration.
 func (l *floorLeader) offer(newCount, duplicateCount int, duration time.Duration) {
 	for index := range duplicateCount + newCount {
-		l.isDuplicate[l.submitAged(assuredTenant, 0).Attempt.Handle] = index < duplicateCount
+		request, isDuplicate := newUnkeyedRequest(assuredTenant), index < duplicateCount
+		if l.createKey != nil {
+			if key := l.createKey(isDuplicate); key != nil {
+				request.Attempt.RequestID, request.Attempt.GeneratedID = key, false
+			}
+		}
+		l.Submit(l.time, request)
+		l.isDuplicate[request.Attempt.Handle] = isDuplicate
 	}
 	for end := l.time + duration; l.time < end; l.runFor(time.Millisecond) {
 		undecidedCount := 0
@@ -140,6 +150,56 @@ func TestDuplicatesWithinTheCreditCostNoFloor(t *testing.T) {
 	}
 	l.requireFullFloors(4)
 	require.Less(t, l.maxConformingDelay, roundTrip+20*time.Millisecond)
+}
+
+// keyKind is the form of an Idempotency-Key.
+type keyKind string
+
+const (
+	keyAbsent    keyKind = "no key"
+	keyOpaque    keyKind = "an opaque key"
+	keyNewUUIDv7 keyKind = "a new UUIDv7"
+	keyOldUUIDv7 keyKind = "an old UUIDv7"
+)
+
+// runReplayFlood offers 1.5 times the floor in new requests, and 3,000 replays a second, each of another key. It
+// returns the sum of the floors, and the count of assured admissions.
+func runReplayFlood(t *testing.T, newKind, replayKind keyKind) (expectedCount, assuredCount uint32) {
+	const floor, windowCount = 10, 3
+	l, keyCount := newFloorLeader(t, floor, 1, 120*time.Millisecond), 0
+	l.createKey = func(isDuplicate bool) []byte {
+		kind, createdAt := newKind, l.GetClusterTime(l.time)
+		if keyCount++; isDuplicate {
+			kind = replayKind
+		}
+		switch kind {
+		case keyAbsent:
+			return nil
+		case keyOpaque:
+			return fmt.Append(nil, keyCount)
+		case keyOldUUIDv7:
+			createdAt = createdAt.Add(-time.Minute)
+		}
+		milliseconds := uint64(createdAt / 1000)
+		return fmt.Appendf(nil, "%08x-%04x-7000-8000-%012x", milliseconds>>16, milliseconds&0xffff, keyCount)
+	}
+	for range windowCount*15 - 1 {
+		l.offer(1, 200, 67*time.Millisecond)
+	}
+	l.offer(0, 0, 2*time.Second)
+	for _, count := range l.assuredCounts {
+		assuredCount += count
+	}
+	return windowCount * floor, assuredCount
+}
+
+func TestReplaysCostNoFloorOfRequestsThatAreEvidentlyNew(t *testing.T) {
+	for _, newKind := range []keyKind{keyAbsent, keyNewUUIDv7} {
+		for _, replayKind := range []keyKind{keyOpaque, keyOldUUIDv7} {
+			expectedCount, assuredCount := runReplayFlood(t, newKind, replayKind)
+			assert.Equal(t, expectedCount, assuredCount, "new requests have %s, and replays %s", newKind, replayKind)
+		}
+	}
 }
 
 func TestStallHoldsNoRequestAtTheUsualRate(t *testing.T) {

@@ -37,9 +37,14 @@ func TestHeldRequestThatExpiresAboveTheFloorIsShedOnlyWithoutAKey(t *testing.T) 
 	for isKeyless, expected := range map[bool]EndReason{true: EndShed, false: EndUnavailable} {
 		h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
 		h.setContract(1, 1)
-		first := h.submit(newUnkeyedRequest(assuredTenant))
-		h.Submit(h.time, newUnkeyedRequest(assuredTenant))
-		h.Submit(h.time, newUnkeyedRequest(assuredTenant))
+		createEarlierRequest := func(key string) *Request {
+			earlier := newRequest(assuredTenant)
+			earlier.Attempt.RequestID, earlier.Attempt.GeneratedID = []byte(key), isKeyless
+			return earlier
+		}
+		first := h.submit(createEarlierRequest("a"))
+		h.Submit(h.time, createEarlierRequest("b"))
+		h.Submit(h.time, createEarlierRequest("c"))
 		request.Attempt.GeneratedID = isKeyless
 		h.Submit(h.time, request)
 		require.True(t, request.isHeldByGate())
