@@ -47,9 +47,10 @@ type exchange struct {
 	retryCount uint8
 	// usageBounds is nil unless the request is GET /v1/usage with a range.
 	usageBounds *audit.Query
-	// headArrival is the monotonic time at which an inference request's head arrived. large is nil for a small body.
-	headArrival time.Duration
-	large       *largeBody
+	// headArrival is the monotonic time at which an inference request's head arrived, and headAge its wait for the read.
+	headArrival, headAge time.Duration
+	// large is nil for a small body.
+	large *largeBody
 }
 
 // RefuseRequest implements httpserver.Handler.
@@ -313,7 +314,7 @@ func (x *exchange) screenHead() *apiError {
 	head := lifecycle.Head{Age: x.conn.MeasureHeadAge(), BodyBytes: bodyBytes}
 	now := g.lock()
 	defer g.mutex.Unlock()
-	x.headArrival = now - head.Age
+	x.headArrival, x.headAge = now-head.Age, head.Age
 	if !g.machine.ScreenHead(now, &x.Request, head) {
 		return nil
 	}

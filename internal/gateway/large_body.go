@@ -167,11 +167,13 @@ func (x *exchange) shedUnreadBody(bodyStart []byte) *apiError {
 	return x.shed()
 }
 
-// adjustArrival takes the arrival of the request's last byte. TCP holds that back until the gateway reads, so the wait
-// for turns counts in addition. The throttling of a request that is not in-floor does not make it stale.
+// adjustArrival takes the arrival of the request's last byte. TCP holds that back until the gateway reads, so the waits
+// for the head's read and for turns count in addition. The throttling of a request that is not in-floor does not make
+// it stale.
 func (x *exchange) adjustArrival(lastByteArrival time.Duration) time.Duration {
 	if x.large == nil {
 		return lastByteArrival
 	}
-	return max(lastByteArrival-x.large.readDelay, min(x.headArrival, lastByteArrival)) + x.large.throttleDelay
+	readDelay := x.headAge + x.large.readDelay
+	return max(lastByteArrival-readDelay, min(x.headArrival, lastByteArrival)) + x.large.throttleDelay
 }

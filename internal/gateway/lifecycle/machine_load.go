@@ -16,9 +16,10 @@ func (m *Machine) ScreenHead(now time.Duration, request *Request, head Head) (is
 	if s == nil || m.refusesRequests || !m.isFresh() { // The tenant may have a contract that the catalog lacks.
 		return false
 	}
-	head.Age = min(head.Age, maxInputAge)
+	age := head.Age
+	head.Age = min(age, maxInputAge) // The catalog may lack the plan of an earlier window.
 	if isShed = m.admission.screenHead(request, head); isShed {
-		s.counter.adoptRequest(request, m.getClusterTime(), head.Age)
+		s.counter.adoptRequest(request, m.getClusterTime(), age)
 	}
 	return isShed
 }

@@ -275,3 +275,18 @@ func TestBacklogTooOldToDecideIsRefusedInItsOwnWindows(t *testing.T) {
 	}
 	require.Equal(t, expected, actual)
 }
+
+func TestHeadTooOldToDecideIsShedInItsOwnWindow(t *testing.T) {
+	const age = 7 * time.Second
+	h := newHarness(t, 1, RouteAuto)
+	h.pause(age + time.Second)
+	h.publish(catalog.Change{})
+	h.SetOutputDelay(time.Second)
+	h.runFor(limitStepInterval)
+	for range minWorkLimit + 1 {
+		h.admission.headroom.take(bestEffortTenant, 0)
+	}
+	request := newUnkeyedRequest(bestEffortTenant)
+	require.True(t, h.ScreenHead(h.time, request, Head{Age: age}))
+	require.Equal(t, h.GetClusterTime(h.time).Add(-age).Window(), request.Attempt.Arrival.Window())
+}
