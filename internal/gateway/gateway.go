@@ -22,7 +22,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/floorguard/floorguard/internal/base/wait"
 	"github.com/floorguard/floorguard/internal/gateway/allowance"
 	"github.com/floorguard/floorguard/internal/gateway/httpserver"
 	"github.com/floorguard/floorguard/internal/gateway/lifecycle"
@@ -36,9 +35,7 @@ import (
 )
 
 const (
-	// maxListenDelay is how long a gateway that is not ready waits before it listens, and answers guard_unavailable.
-	maxListenDelay = time.Second
-	maxBodyBytes   = allowance.MaxBodyBytes
+	maxBodyBytes = allowance.MaxBodyBytes
 	// maxUnreadOutputBytes limits what one tenant's clients have not yet read; it holds the largest response.
 	maxUnreadOutputBytes = 2 * transport.MaxFrameBytes
 	// heapBallastBytes of untouched memory space out garbage collections. More of it
@@ -204,6 +201,7 @@ type gateway struct {
 	dirty   flushList
 	writes  writeQueue
 	scratch responseScratch
+	startup startupProgress
 	// unwritten has the responses whose workers wait for an Ack.
 	unwritten unwrittenList
 }
@@ -234,8 +232,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	g.goroutines.Go(func() { g.loop.Run(peers, g.finishRound) })
 	go g.sweepStores() // A hung mount can block it.
-	// A proxy without health checks tries another gateway if its connection is refused, but not after an error response.
-	wait.Until(ctx, maxListenDelay, pollInterval, func() bool { return g.checkReadiness() == nil })
+	g.waitForStartup(ctx)
 	if errors.As(context.Cause(ctx), new(*codec.TooOldError)) {
 		g.stop()
 		return context.Cause(ctx)

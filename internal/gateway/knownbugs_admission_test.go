@@ -2,13 +2,12 @@ package gateway_test
 
 import (
 	"net/http"
-	"slices"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/floorguard/floorguard/internal/base/wait"
 	"github.com/floorguard/floorguard/internal/testing/knownbug"
 	"github.com/floorguard/floorguard/internal/testing/testsupport"
 	"github.com/floorguard/floorguard/internal/tools/devcluster"
@@ -36,24 +35,21 @@ func TestRefusalOfAGatewayThatNeverReachedAGuardIsMarked(t *testing.T) {
 	})
 }
 
-// The catalog takes 3 s on the link, and the guard is healthy.
-func TestGatewayThatStartsSlowlyRefusesNoRequest(t *testing.T) {
+// A request holds its connection until it ends, and the contract states no duration.
+func TestInFloorRequestsBeyondTheConnectionLimitAreAdmitted(t *testing.T) {
 	t.Parallel()
-	const reason = "the first response is a refusal"
+	const reason, connectionCount = "an in-floor request is not admitted as assured", 16
 	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		c := startClusterWithLargeCatalog(t)
-		argv, addresses := c.getNode(t, "gateway-1").Argv, testsupport.FindFreeAddresses(t, 2)
-		c.startGateway(t, "slow", addresses[0], addresses[1], startSlowProxy(t, argv[slices.Index(argv, "--guards")+1]))
-		var statusCode int
-		require.True(t, wait.Until(t.Context(), waitTimeout, 50*time.Millisecond, func() bool {
-			response, err := c.open(t.Context(), t, call{url: "http://" + addresses[0], body: formatChat(1, false)})
-			if err != nil {
-				return false
-			}
-			statusCode = response.StatusCode
-			return response.Body.Close() == nil
-		}))
-		require.Equal(t, http.StatusOK, statusCode, reason)
+		c := startClusterWithContract(t, "deadline_ms: 1000", 2, 2*connectionCount)
+		c.restartGateway(t, "gateway-1", "--max-connections", strconv.Itoa(connectionCount))
+		t.Cleanup(func() { require.NoError(t, c.KillNode("worker-1")) })
+		t.Cleanup(func() { require.NoError(t, c.KillNode("gateway-1")) })
+		for range connectionCount {
+			response, err := c.open(t.Context(), t, call{tenant: "hobby", body: formatChat(65_000, true)})
+			require.NoError(t, err, reason)
+			t.Cleanup(func() { _ = response.Body.Close() })
+			require.Equal(t, "assured", response.Header.Get("Floorguard-Class"), reason)
+		}
 	})
 }
 

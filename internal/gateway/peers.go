@@ -91,11 +91,14 @@ func (g *gateway) MaintainGuard(guard *lifecycle.Guard) {
 		g.endpoint.Maintain(ctx, guard.Address, pki.RoleGuard, func(conn *transport.Conn) {
 			conn.SetUrgent() // Every request waits for two replies.
 			conn.OnPartialFrame = func() {
-				g.machine.Guards.HandlePartialFrame(g.lock(), guard)
+				now := g.lock()
+				g.startup.recordTransfer(now)
+				g.machine.Guards.HandlePartialFrame(now, guard)
 				g.unlock()
 			}
 			now := g.lock()
 			attached.current = &peer{conn: conn}
+			g.startup.recordConnect(now)
 			g.machine.Guards.HandleGuardConnect(now, guard)
 			g.unlock()
 			err := g.readGuardFrames(guard, conn)
@@ -132,6 +135,9 @@ func (g *gateway) readGuardFrames(guard *lifecycle.Guard, conn *transport.Conn) 
 			if err = codec.Decode(payload, &change); err == nil {
 				g.machine.Guards.HandleCatalog(now, guard, &change, frame == protocol.FrameCatalogSnapshot)
 				previous, current := g.view.Load(), g.machine.GetCatalog()
+				if current.Version != 0 {
+					g.startup.recordCatalog(g.readMonotonic()) // Its decoding may have taken long.
+				}
 				if !catalog.IsSameList(previous.catalog.Members, current.Members) {
 					g.config.GuardCache.Update(current.ListMemberAddresses())
 				}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/floorguard/floorguard/internal/testing/testsupport"
 	"github.com/floorguard/floorguard/internal/tools/devcluster"
 )
 
@@ -73,4 +74,22 @@ func TestGatewayStartsOverASlowLinkToTheGuards(t *testing.T) {
 		response, err := c.open(t.Context(), t, call{method: http.MethodGet, path: "/v1/contracts"})
 		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
 	}, 10*time.Second, 100*time.Millisecond, "the gateway has no catalog")
+}
+
+// The catalog takes 3 s on the link, and the guard is healthy.
+func TestGatewayThatStartsSlowlyRefusesNoRequest(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithLargeCatalog(t)
+	argv, addresses := c.getNode(t, "gateway-1").Argv, testsupport.FindFreeAddresses(t, 2)
+	c.startGateway(t, "slow", addresses[0], addresses[1], startSlowProxy(t, argv[slices.Index(argv, "--guards")+1]))
+	var statusCode int
+	waitUntil(t, func() bool {
+		response, err := c.open(t.Context(), t, call{url: "http://" + addresses[0], body: formatChat(1, false)})
+		if err != nil {
+			return false
+		}
+		statusCode = response.StatusCode
+		return response.Body.Close() == nil
+	})
+	require.Equal(t, http.StatusOK, statusCode, "the first response")
 }
