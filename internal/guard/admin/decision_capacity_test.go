@@ -78,7 +78,8 @@ func TestFloorsMustFitTheDecisionCapacityOfTheirShard(t *testing.T) {
 	)
 	require.NoError(t, f.applyFloor("first", 800))
 	require.NoError(t, f.applyFloor("second", 300), "the other shard")
-	require.ErrorContains(t, f.executeCommand(control.MoveTenant("second", f.state.FindTenant("first").Shard)), "not of 1100")
+	move := control.MoveTenant("second", f.state.FindTenant("first").Shard)
+	require.ErrorContains(t, f.executeCommand(move), "not of 1100")
 
 	shards := make([]ShardStatus, 2)
 	require.Empty(t, addDecisionCapacity(shards, f.state, f.getRates))
