@@ -13,13 +13,14 @@ const (
 	staleSeconds = 10
 )
 
-// estimateJob sets the job's slots and its estimates.
-func (p *pool) estimateJob(now protocol.Time, job *Job) {
+// estimateJob sets the job's slots and its estimates, for workers of up to maxWorkerSlots.
+func (p *pool) estimateJob(now protocol.Time, job *Job, maxWorkerSlots uint32) {
 	f := job.flow
 	if f.counts == [rankCount]int32{} {
 		f.progressAt = now
 	}
-	job.slotCount = int32(min(job.Features.Size.GetSequences(), max(p.maxWorkerSlots, 1)))
+	job.slotCount = int32(min(job.Features.Size.GetSequences(), max(maxWorkerSlots, 1)))
+	job.isWidthUnknown = maxWorkerSlots == 0 && job.Features.Size.GetSequences() > 1
 	maxTokens := job.getTokensPerSlot(job.Features.Size.MaxTokens)
 	job.expected, job.bound = f.meanExecution, 0
 	if maxTokens != 0 && p.cost.isTrained() {

@@ -27,6 +27,8 @@ type Job struct {
 	subset *subset // nil if the job may use any worker
 	// slotCount is the slots that the job occupies: one for each sequence, and at most all of one worker.
 	slotCount int32
+	// isWidthUnknown says that slotCount is 1 only because the pool had no live worker.
+	isWidthUnknown bool
 	// rank is set for an assured job by flow.grantBudget, before each search for its worker.
 	rank rank
 	// isTimely is set for a conforming job that can still meet its deadline.

@@ -90,7 +90,7 @@ func TestBestEffortEmbeddingIsShortByItsInput(t *testing.T) {
 		job := newJob(bestEffortTenant, testStart)
 		job.Features.Size.PromptTokens, job.Features.Size.MaxTokens = test.promptTokens, 0
 		job.MaxInputTokens, job.flow = test.inputTokens, first.flow
-		p.estimateJob(testStart, job)
+		p.estimateJob(testStart, job, p.maxWorkerSlots)
 		assert.Equal(t, test.isShort, job.isShort, test)
 	}
 }
@@ -107,7 +107,7 @@ func isEmbeddingShort(sampleCount int, inputCount uint32) bool {
 	job := newJob(bestEffortTenant, testStart)
 	job.Features.Size.PromptTokens, job.Features.Size.MaxTokens = inputCount, 0
 	job.MaxInputTokens, job.IsBatch, job.flow = 1, inputCount > 1, first.flow
-	p.estimateJob(testStart, job)
+	p.estimateJob(testStart, job, p.maxWorkerSlots)
 	return job.isShort
 }
 

@@ -229,10 +229,10 @@ func (q *jobQueue) findNextAssuredJob(now protocol.Time, p *pool) (job *Job, w *
 	p.isSlotAwaited = false
 	for w == nil && len(p.assured) > 0 && len(q.skipped) < maxSkippedFlows {
 		job = p.assured.getMin().jobs.getMin()
-		if job.isTimely && job.isLate(now) {
+		if isNowLate := job.isTimely && job.isLate(now); isNowLate || job.isWidthUnknown && p.maxWorkerSlots != 0 {
 			q.removeJob(job)
-			job.isTimely = false
-			p.estimateJob(now, job)
+			job.isTimely = job.isTimely && !isNowLate
+			p.estimateJob(now, job, p.maxWorkerSlots)
 			q.pushJob(job)
 		} else if w, _ = q.selector.findWorker(now, job); w == nil {
 			q.skipped = append(q.skipped, job.flow)

@@ -92,7 +92,7 @@ func (s *Scheduler) prepareJob(now protocol.Time, job *Job) *pool {
 	job.rank = rankBestEffort
 	job.isTimely = job.Class == protocol.Assured && job.Conforming && !job.isLate(now) &&
 		(job.Features.Size.Sequences <= 1 || job.rejectionCount < maxEarlyRejections)
-	p.estimateJob(now, job)
+	p.estimateJob(now, job, p.maxWorkerSlots)
 	return p
 }
 
@@ -175,12 +175,16 @@ func (s *Scheduler) decideBestEffort(now protocol.Time, job *Job, w *worker, res
 // Restore records an open, assigned ticket found after an election, and returns its budgets.
 // The worker may be unknown or lost.
 func (s *Scheduler) Restore(now protocol.Time, job *Job, id protocol.WorkerID, priority protocol.Priority) Placement {
-	s.prepareJob(now, job)
+	p := s.prepareJob(now, job)
+	w := s.inventory.getWorker(id, job.Features.Model)
+	if w.declaredSlots > p.maxWorkerSlots { // w is not live.
+		p.estimateJob(now, job, w.declaredSlots)
+	}
 	job.rank = ranksByPriority[min(priority, protocol.PriorityBestEffort)]
 	job.mayPreemptBorrowed = job.rank == rankProtected
 	job.isBurst = job.rank == rankProtected && job.slotCount > job.flow.getUnusedConcurrency()
 	job.usesBurstSlots = job.isBurst
-	return s.assigned.restoreJob(now, job, s.inventory.getWorker(id, job.Features.Model))
+	return s.assigned.restoreJob(now, job, w)
 }
 
 // Enqueue queues an admitted job that the scheduler does not hold: after an

@@ -200,3 +200,19 @@ func runSequencesAfterAFloorIncrease(shardCount int) *cluster {
 func TestSequencesStartAfterAFloorIncrease(t *testing.T) {
 	assert.Zero(t, runSequencesAfterAFloorIncrease(1).tenantResults[0].late, "late requests")
 }
+
+func TestJobThatIsEstimatedWithoutALiveWorkerGetsASlotForEachSequence(t *testing.T) {
+	for _, isRestored := range []bool{true, false} {
+		s, job := newTestScheduler(1), newJob(assuredTenant, testStart)
+		job.Features.Size.Sequences = 2
+		setLiveness(s, 1, catalog.Expired)
+		if isRestored {
+			assert.Zero(t, s.Restore(testStart, job, 1, protocol.PriorityConforming).MaxSlots)
+		} else {
+			s.Enqueue(testStart, job)
+			setLiveness(s, 1, catalog.Live)
+			require.Len(t, drainJobs(s, testStart), 1)
+		}
+		assert.EqualValues(t, 2, job.slotCount, "isRestored: %t", isRestored)
+	}
+}
