@@ -13,3 +13,5 @@
   - Sending the duplicates that lookups find before other best-effort attempts. 108 still got 429, and 2 got 503.
 - **Fix:** The answer says that it is unchecked, with `Floorguard-Ticket-Unknown` and its own message. A new error code would have broken clients that match on `overloaded`, and the log's counts by code. It costs nothing for an admitted request.
 - **Test:** `TestSaturatedGatewayMarksTheKeysThatItShedsWithoutALookup`. `TestSaturatedGatewayDoesNotShedTheRetryOfAnAdmittedKey` is expected to fail.
+- **Checked again:** Every refusal passes `writeError`, including those from the head and for memory, so none lacks the header. What remains is the status alone. A 503 with the code `overloaded` was not built: clients retry both,
+  and a keyed flood would then count as server errors at every proxy.
