@@ -1,7 +1,7 @@
 # Where a leader's failure goes, and a stalling leader
 
 Measured on 6 vCPUs of a guest whose other 26 were busy. They ran three guards, a learner and `benchmarks/decisions` at 50,000 to 80,000 requests/s, which kept the deciding goroutine
-50 to 90% busy, against 63% at the peak. A temporary patch repeated the fault every 4 s and logged each step of a new leader. Nothing here ran at the full peak, or over HTTP.
+50 to 90% busy, against 63% at the peak. A temporary patch repeated the fault every 4 s and logged each step of a new leader. Nothing here ran at the full peak.
 
 ## The parts
 
@@ -44,6 +44,17 @@ Without a fault there was no handover in four runs of 20 to 25 s: two at 2 to 7%
 
 Only the end of a follower's own link reported a crash. A dying process closes its sockets one by one, once 43 ms apart, and the election needs both followers. The end of the connection that
 carries the leader's messages now reports it too. No follower was late in 10 kills, against 2 of 20 before, which is too few to prove a gain.
+
+## With TLS and HTTP/1.1
+
+The whole cluster at 12,000 requests/s on the same cores, alternated. The longest stall in ms. Every run was void: the generators lagged in the phase in bold, probably from new handshakes, which was not traced.
+
+| Build | No fault | Paused | Partitioned | Disk stalled | Killed | Starved of 70% |
+|---|---|---|---|---|---|---|
+| Before | 91; 90 | **651**; **413** | 149; 154 | 121; 109 | 127; 92 | 143; 226 |
+| After | 75; 89 | 136; 216 | **706**; 129 | 101; 92 | 145; 126 | 157; **356** |
+
+These runs show no gain. Where the generators kept their schedule, a fault added at most 136 ms.
 
 ## What lost
 
