@@ -15,6 +15,7 @@ func TestOllamaBehindAProxyLosesNoSlot(t *testing.T) {
 		url := startCountingProxy(t, startOllama(t).url, new(atomic.Int64))
 		checkStoppedStreamsLoseNoSlot(startCluster(t, pool{
 			urls: []string{url}, slots: serverSlots, capacityRPS: 100, floorRPS: 50, deadline: 10 * time.Second,
+			workerFlags: []string{"--cancel-delay", "50ms"}, // as measured behind a proxy that the worker cannot detect
 		}))
 	})
 }

@@ -37,6 +37,11 @@ func (b *Backend) updateCancelDelay(ctx context.Context, p *profile, probeLatenc
 		return
 	}
 	isMeasured := b.config.MeasureCancelDelay && p.endpoint != protocol.EndpointEmbeddings
+	if isMeasured && p.progress == progressOllama && b.isOllamaProxied(ctx) {
+		b.logger.Warn("an HTTP proxy is in front of Ollama, so no request is cancelled or preempted: connect directly")
+		b.driver.Update(func(_ protocol.Time, host *core.Host) { host.SetCancelDelay(b.worker, cancelNever) })
+		isMeasured, b.referenceLatency = false, 0
+	}
 	if isMeasured {
 		closeTime, stopsOnHalfClose := b.measureHalfClose(ctx, p)
 		if err := b.declareCancelDelay(ctx, p, stopsOnHalfClose); err != nil {
@@ -358,8 +363,8 @@ func (l *load) sendRequest(ctx context.Context, probe message, reportStart func(
 		handleBody = l.newScanner(reportStart).scanInput
 	}
 	// A request that fails has ended, which is all that the measurement needs to know.
-	status, _ := l.backend.client.exchangeMessage(ctx, probe, handleBody)
-	return isOverloadStatus(status)
+	head, _ := l.backend.client.exchangeMessage(ctx, probe, handleBody)
+	return isOverloadStatus(head.Status)
 }
 
 func (l *load) newScanner(reportStart func()) *eventScanner {

@@ -64,13 +64,13 @@ func (c client) sendMessage(x *httpclient.Exchange, m *message, handler httpclie
 
 // waitingHandler is the httpclient.Handler of a blocking call.
 type waitingHandler struct {
-	status     int
+	head       httpclient.Head
 	handleBody func([]byte) error
 	ended      chan error
 }
 
 func (h *waitingHandler) HandleHead(head httpclient.Head) error {
-	h.status = head.Status
+	h.head = head
 	return nil
 }
 
@@ -78,7 +78,11 @@ func (h *waitingHandler) HandleBody(data []byte) error { return h.handleBody(dat
 func (h *waitingHandler) HandleEnd(err error)          { h.ended <- err }
 
 // exchangeMessage sends m and waits for the end of its response or of ctx. handleBody must not block.
-func (c client) exchangeMessage(ctx context.Context, m message, handleBody func([]byte) error) (status int, err error) {
+func (c client) exchangeMessage(
+	ctx context.Context,
+	m message,
+	handleBody func([]byte) error,
+) (head httpclient.Head, err error) {
 	var x httpclient.Exchange
 	handler := &waitingHandler{handleBody: handleBody, ended: make(chan error, 1)}
 	c.sendMessage(&x, &m, handler)
@@ -89,7 +93,7 @@ func (c client) exchangeMessage(ctx context.Context, m message, handleBody func(
 			c.CloseWrite(&x)
 			select {
 			case err = <-handler.ended:
-				return handler.status, cmp.Or(ctx.Err(), err)
+				return handler.head, cmp.Or(ctx.Err(), err)
 			case <-time.After(m.halfCloseTimeout):
 			case <-m.stopped:
 			}
@@ -97,7 +101,7 @@ func (c client) exchangeMessage(ctx context.Context, m message, handleBody func(
 		c.Close(&x, m.lastBytes)
 		err = cmp.Or(ctx.Err(), <-handler.ended)
 	}
-	return handler.status, err
+	return handler.head, err
 }
 
 // reply is the response to one of the agent's own requests.
@@ -109,13 +113,14 @@ type reply struct {
 func (c client) fetchReply(ctx context.Context, m message, timeout time.Duration) (result reply, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	result.status, err = c.exchangeMessage(ctx, m, func(data []byte) error {
+	head, err := c.exchangeMessage(ctx, m, func(data []byte) error {
 		result.body = appendLimited(result.body, data, maxReplyBytes)
 		return nil
 	})
 	if err != nil {
 		return reply{}, fmt.Errorf("%s: %w", m.path, err)
 	}
+	result.status = head.Status
 	return result, nil
 }
 

@@ -85,6 +85,9 @@ type health struct {
 	closedPrefillAt   protocol.Time
 	// promptsFailedAt is when failLongPrompts last closed a request.
 	promptsFailedAt protocol.Time
+	// lastStall is the latest long silence during a probe that the server ended with output, at stallEndedAt.
+	lastStall    time.Duration
+	stallEndedAt protocol.Time
 }
 
 // Monitor keeps the worker's availability up to date until ctx ends. It then closes every request.
@@ -132,6 +135,7 @@ func (b *Backend) removeCall(now protocol.Time, c *call, hasSucceeded bool) (nee
 
 // recordOutput takes the output of a job.
 func (b *Backend) recordOutput(now protocol.Time) {
+	b.recordStall(now)
 	b.lastProgress, b.lastJobProgress, b.lastOutput = now, now, now
 }
 

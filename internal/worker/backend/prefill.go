@@ -11,6 +11,9 @@ import (
 // maxBatchFactor times HangTimeout bounds the time allowed for one batch of a prompt.
 const maxBatchFactor = 3
 
+// stallGrowthFactor bounds the ratio of two consecutive stalls during one prompt.
+const stallGrowthFactor = 3
+
 var errPromptTooLong = errors.New(
 	"the model server made no progress while it read this prompt, and served no other request; " +
 		"shorten the prompt, or ask the operator to raise the worker's --prompt-token-time or --load-timeout",
@@ -53,9 +56,30 @@ func (b *Backend) getClosedPrefillTime() time.Duration {
 	return b.closedPrefillTime
 }
 
+// recordStall precedes the update of lastProgress for output.
+func (b *Backend) recordStall(now protocol.Time) {
+	if b.probeStart == 0 || b.problem != nil && !errors.Is(b.problem, errStalled) {
+		return
+	}
+	if stall := now.Sub(max(b.probeStart, b.lastProgress)); stall >= b.config.ProbeTimeout/4 {
+		b.lastStall, b.stallEndedAt = stall, now
+	}
+}
+
+// getExternalPrefillTime returns how long the prompt of another client of Ollama may delay output. Ollama has no
+// counters, but serves its other requests between the batches of a prompt, which lengthen gradually. So the last stall
+// bounds the next, and a hang without an earlier stall gets no time.
+func (b *Backend) getExternalPrefillTime() time.Duration {
+	silenceStart := max(b.busySince, b.probeStart, b.lastProgress)
+	if b.profile.Load().progress != progressOllama || silenceStart.Sub(b.stallEndedAt) > b.config.HangTimeout {
+		return 0
+	}
+	return min(stallGrowthFactor*b.lastStall, b.getMaxBatchTime())
+}
+
 // getPrefillTime returns how long the prompts may keep the server from showing any progress.
 func (b *Backend) getPrefillTime(now protocol.Time) time.Duration {
-	longest := b.getClosedPrefillTime()
+	longest := max(b.getClosedPrefillTime(), b.getExternalPrefillTime())
 	for c := range b.calls {
 		longest = max(longest, b.getPrefillTimeOf(c))
 	}

@@ -220,6 +220,7 @@ func (b *Backend) sendProbe(ctx context.Context, probe message) ([]byte, error) 
 		return nil, &failedProbe{probe.path, first.reply}
 	}
 	b.driver.Update(func(now protocol.Time, _ *core.Host) {
+		b.recordStall(now)
 		b.lastProgress, b.lastOutput = now, now
 		b.lastServedStart = max(b.lastServedStart, now.Add(-time.Since(start)))
 	})

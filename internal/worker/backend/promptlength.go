@@ -163,5 +163,5 @@ func (b *Backend) fetchReplyForCall(c *call, path string, body []byte) (reply, e
 	case err != nil:
 		return reply{}, err
 	}
-	return reply{handler.status, response}, nil
+	return reply{handler.head.Status, response}, nil
 }

@@ -25,6 +25,8 @@ type Head struct {
 	// ContentLength is negative if it is unknown.
 	ContentLength int
 	RetryAfter    string
+	// HasServerName says that a Server or Via header is present.
+	HasServerName bool
 }
 
 type parserState uint8
@@ -124,7 +126,10 @@ func (p *responseParser) parseHead(input []byte, handler Handler) (rest []byte, 
 		// The parser's error quotes the input.
 		return nil, errors.New("the response has no valid HTTP head")
 	}
-	head := Head{header.StatusCode(), header.ContentLength(), string(header.Peek("Retry-After"))}
+	head := Head{
+		Status: header.StatusCode(), ContentLength: header.ContentLength(), RetryAfter: string(header.Peek("Retry-After")),
+		HasServerName: len(header.Server()) > 0 || len(header.Peek("Via")) > 0,
+	}
 	switch {
 	case head.Status < http.StatusOK:
 		return rest, nil
