@@ -26,5 +26,5 @@ func TestApplyWaitsForTenantIDsAfterARestore(t *testing.T) {
 		CombinedOutput()
 	require.Error(t, err)
 	require.Contains(t, string(output), "or wait with a --timeout above that")
-	require.Contains(t, c.runCommand(buildArguments(20)...), "+ tenant new-19")
+	require.Contains(t, c.runCommand(buildArguments(16)...), "+ tenant new-15")
 }
