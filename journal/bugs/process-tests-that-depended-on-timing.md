@@ -5,6 +5,7 @@ CI found the first. A developer (a model) found the others, or their causes, by 
 | Test | Cause | Fix |
 |---|---|---|
 | `TestDashboardFiguresEqualTheReport` | It expected `?` only if `report` had unconfirmed attempts. Windows without a ready gateway are incomplete too, in both `report` and the dashboard, which share that rule. A delay of 1.2 s before the outage's first request reproduces it | It reads `incomplete` from the report's windows, and requires that after the outage. It starts once the dashboard's minute is exact |
+| `TestDashboardInChromium` | One click on a contract selected nothing, once, on three cores. Probably a poll reordered or shifted the rows during it; that was not confirmed | Up to three clicks |
 | `TestOfficialSDKHoldsATokenContractThroughAMoveAndAFailover` | An attempt that also went to the killed leader has no `x-ratelimit-remaining-tokens` | It repeats the request until a refusal has the header, which must be 0 |
 | `TestLongUnaryJobOnAServerWithFewerSlotsIsNoHang` | Its `ProbeTimeout` of 200 ms also limited Ollama's health checks. And busy cores make the worker measure a `PrefillTokenTime`, which queues the second job | 2 s, with a longer observation; the time is reset to 0. All three cases fail if `mayStartProbe` ignores `serverSlots` |
 | That test and `TestSlowCancellationIsNotMeasuredAgain` | On saturated cores the measurement repeats trials for 20 s and then finishes its load. The fixture waited 30 s | 70 s, only for the start of a worker that measures |

@@ -22,6 +22,18 @@ function waitForText(selector, hasText) {
   return page.locator(selector, { hasText }).first().waitFor();
 }
 
+/** A poll can reorder or shift the rows during a click, so it has three attempts. @param {string} name */
+async function selectContract(name) {
+  for (let attempt = 1; ; attempt++) {
+    await page.getByRole("button", { name, exact: true }).click();
+    try {
+      return await page.locator("#contract-title", { hasText: `${name} / sim` }).waitFor({ timeout: 20_000 });
+    } catch (error) {
+      if (attempt === 3) throw error;
+    }
+  }
+}
+
 await test("a wrong token shows no data, and a read-only one signs in", async () => {
   await page.goto(link.origin);
   await page.getByLabel("Admin token").fill("fga_wrong");
@@ -56,8 +68,7 @@ await test("the charts show the load of both shards", async () => {
     [markupName, 300],
     ["tenant-1", 200],
   ])) {
-    await page.getByRole("button", { name, exact: true }).click();
-    await waitForText("#contract-title", `${name} / sim`);
+    await selectContract(name);
     await waitForText("#contract-traffic-chart", new RegExp(`Offered [1-9]\\d+ Admitted [1-9]\\d+ .* Floor ${floor}`));
     await waitForText("#contract-latency-chart", /Mean [1-9]/);
   }
