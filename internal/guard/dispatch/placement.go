@@ -99,6 +99,9 @@ func (s *workerSelector) findWorker(now protocol.Time, job *Job) (w *worker, ove
 		return nil, s.getOverride(job)
 	}
 	w, override = s.searchTiers(now, job)
+	if w == nil && job.fullWorkers != nil {
+		w, override = s.searchFullWorkers(now, job)
+	}
 	p.isSlotAwaited = p.isSlotAwaited || w == nil && job.isTimely && job.slotCount == 1 && !job.mayPinSlots()
 	return w, override
 }
@@ -200,7 +203,7 @@ func (w *worker) isEligibleFor(now protocol.Time, job *Job) bool {
 		}
 	}
 	return (job.Features.Size.Sequences <= 1 || !job.isNarrowed(w) || w.unaryTokenTime != 0) &&
-		!w.isLinkAvoided(now, job) && !job.fullWorkers.isAvoided(now, w)
+		!w.isLinkAvoided(now, job) && !job.fullWorkers.contains(w)
 }
 
 // findEligibleWorker returns the best of the next maxSampleCount eligible workers of tier, or nil.
