@@ -90,8 +90,8 @@ func (s *State) setLedger(next *ledger.Ledger) {
 // GetLedger returns the committed ledger, which the caller must not change.
 func (s *State) GetLedger() *ledger.Ledger { return s.ledger }
 
-// SetStartTime sets stats.Collector.StartTime, between two entries.
-func (s *State) SetStartTime(start protocol.Time) { s.stats.StartTime = start }
+// SetStartTime sets stats.Collector.StartTime, between two entries. It has no effect once the replica has led.
+func (s *State) SetStartTime(start protocol.Time) { s.stats.SetStartTime(start) }
 
 // ReadStats calls read between two entries, and so delays the next. read may use only the ledger's
 // position, tickets, accounts and contracts, and must retain neither argument.

@@ -116,6 +116,15 @@ func TestGuardThatLeadsJustAfterItsRestartSamplesNoReplayedWindow(t *testing.T) 
 	require.Equal(t, start+20, r.counts.TakeSample(r.state, r.gateways).Windows.First)
 }
 
+func TestClockThatIsSynchronizedAfterAnElectionSkipsNoEntry(t *testing.T) {
+	r := newRecorder(t)
+	r.counts.EndReplay(r.state)
+	r.counts.SetStartTime((start + 20).Start())
+	r.advance(time.Second, newShed(r.now.Window(), 1, 4))
+	r.runUntil(start + 35)
+	require.NotEmpty(t, r.listIncidents())
+}
+
 func TestMissesNearTheEndOfAnIntervalKeepTheirWindows(t *testing.T) {
 	r := newRecorder(t)
 	for _, window := range []protocol.Window{start + 18, start + 27, start + 28, start + 29} {

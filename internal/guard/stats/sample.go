@@ -132,7 +132,14 @@ func (c *Collector) EndReplay(state *ledger.Ledger) {
 	if c.sampler.hasSkippedEntries {
 		c.sampler.next = max(c.sampler.next, min(c.StartTime.Window(), state.Time.Window()+1))
 	}
-	c.StartTime = 0
+	c.StartTime, c.hasReplayEnded = 0, true
+}
+
+// SetStartTime sets StartTime, unless EndReplay has been called.
+func (c *Collector) SetStartTime(start protocol.Time) {
+	if !c.hasReplayEnded {
+		c.StartTime = start
+	}
 }
 
 // TakeSample removes and returns the counts of the slices that can get no more admissions.

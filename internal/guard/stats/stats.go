@@ -113,6 +113,8 @@ type Collector struct {
 	// StartTime is when the process started. Earlier entries, which it applies again, are in no counter of
 	// requests: its rise would show them as new, or raise an alert.
 	StartTime protocol.Time
+	// hasReplayEnded is set by EndReplay.
+	hasReplayEnded bool
 	// replayedTotals takes the place of Totals for those entries, and is never read.
 	replayedTotals Totals
 	models         modelCounter
