@@ -5,6 +5,7 @@
 - **Cause.** The worker took the first name listed as the expected one. SGLang's responses repeat the request's name, so only the periodic list showed its model.
 - **Fix.** The server must list `--backend-model`, or else `--model`, unless it refuses unknown names. `dev` and `bench` keep the old rule, with `--adopt-listed-model`.
   On SGLang, a request completes only once a list that was requested after its response has that name. One such read runs at a time, and the responses that arrive meanwhile share the next.
+  Two faults of that check: [model-list-check-is-slow-or-stale.md](model-list-check-is-slow-or-stale.md).
 - **Rejected.** Keeping the first name in `--data-dir` covers neither a first start nor a new pod.
 - **Cost.** A llama.cpp without `--alias` needs an upgrade step. On SGLang a request holds its slot for one or two more round trips. On a mock, in three runs of 3,000 requests on 3 busy cores, a request took
   231 to 261 µs instead of 102 to 207 with one slot, and 38 to 56 instead of 37 to 65 with 32 slots, where 15 responses shared a read. A real SGLang was not measured.

@@ -53,9 +53,8 @@ type Backend struct {
 	timings
 
 	// The driver protects the fields below.
-	calls map[*call]struct{} // the open requests
-	// unconfirmedCalls wait for confirmCalls, which runs while there are any.
-	unconfirmedCalls []unconfirmedCall
+	calls        map[*call]struct{} // the open requests
+	confirmation confirmation
 	// stopsOnHalfClose says that the server ends a request whose client has ended its sending side.
 	stopsOnHalfClose bool
 	health
@@ -73,6 +72,7 @@ func New(config Config, driver Driver, loop *eventloop.Loop, registration protoc
 		recorder:       recorder,
 		logger:         logger.With("worker", registration.Name),
 		client:         newClient(&config, registration.Name, loop),
+		confirmation:   confirmation{maxWait: maxModelListWait},
 		probeDue:       make(chan struct{}, 1),
 		calls:          map[*call]struct{}{},
 		health:         health{checkError: errStarting, probeError: errStarting, problem: errStarting},

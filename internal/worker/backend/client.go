@@ -36,6 +36,8 @@ type message struct {
 	isStream     bool
 	// closesConnection keeps the connection from being used again.
 	closesConnection bool
+	// needsNewConnection keeps the request from using an idle connection.
+	needsNewConnection bool
 	// lastBytes are written if the request is closed before its end.
 	lastBytes []byte
 	// halfCloseTimeout, unless 0, makes a cancelled exchangeMessage half-close, and wait that long for the server.
@@ -58,7 +60,8 @@ func newClient(config *Config, workerName string, loop *eventloop.Loop) client {
 }
 
 func (c client) sendMessage(x *httpclient.Exchange, m *message, handler httpclient.Handler) {
-	request := httpclient.Request{Path: m.path, Header: m.header, Body: m.body, ClosesConnection: m.closesConnection}
+	request := httpclient.Request{Path: m.path, Header: m.header, Body: m.body, ClosesConnection: m.closesConnection,
+		NeedsNewConnection: m.needsNewConnection}
 	c.Send(x, request, handler)
 }
 

@@ -12,9 +12,6 @@ import (
 
 	"github.com/google/uuid"
 	"github.com/tidwall/gjson"
-
-	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/worker/core"
 )
 
 const modelsPath = "/v1/models"
@@ -33,7 +30,11 @@ type modelChecker struct {
 
 // fetchModels returns the entries of the server's list. The result is no array if there is none.
 func (b *Backend) fetchModels(ctx context.Context) gjson.Result {
-	result, _ := b.client.fetchReply(ctx, message{path: modelsPath}, b.config.ProbeTimeout)
+	return b.sendModelsRequest(ctx, message{path: modelsPath})
+}
+
+func (b *Backend) sendModelsRequest(ctx context.Context, request message) gjson.Result {
+	result, _ := b.client.fetchReply(ctx, request, b.config.ProbeTimeout)
 	return gjson.GetBytes(result.body, "data")
 }
 
@@ -108,37 +109,4 @@ func (p *profile) checkResponseModel(d *document) error {
 		}
 	}
 	return nil
-}
-
-// unconfirmedCall is a successful call of SGLang, whose response repeats the request's name whatever its model.
-type unconfirmedCall struct {
-	call       *call
-	completion core.Completion
-}
-
-// completeAfterModelCheck completes c once a list that was requested after its response has the expected model.
-func (b *Backend) completeAfterModelCheck(c *call, completion core.Completion) {
-	b.unconfirmedCalls = append(b.unconfirmedCalls, unconfirmedCall{c, completion})
-	if len(b.unconfirmedCalls) == 1 {
-		go b.confirmCalls(b.monitorContext, 1)
-	}
-}
-
-// confirmCalls completes the first callCount of b.unconfirmedCalls after one check. Later ones share the next check.
-func (b *Backend) confirmCalls(ctx context.Context, callCount int) {
-	for callCount > 0 {
-		err := b.models.checkModel(ctx, b, b.fetchModels(ctx))
-		b.driver.Update(func(now protocol.Time, host *core.Host) {
-			for _, next := range b.unconfirmedCalls[:callCount] {
-				if err != nil {
-					next.completion = core.Completion{Failed: true, Tokens: next.completion.Tokens}
-				}
-				if !next.call.isCompleted {
-					b.completeCall(now, host, next.call, next.completion)
-				}
-			}
-			b.unconfirmedCalls = slices.Delete(b.unconfirmedCalls, 0, callCount)
-			callCount = len(b.unconfirmedCalls)
-		})
-	}
 }

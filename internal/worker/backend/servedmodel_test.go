@@ -102,8 +102,7 @@ func startReplaceableSGLang(t *testing.T, handler http.HandlerFunc) (f *fixture,
 			fmt.Fprintf(writer, `{"data":[{"id":%q,"owned_by":"sglang"}]}`, listedName.Load())
 		},
 	})
-	config.HealthInterval = time.Hour
-	return startFixture(t, config, 8, 0), func() { listedName.Store("other") }
+	return startConfirmingFixture(t, config, time.Hour), func() { listedName.Store("other") }
 }
 
 func TestReplacedSGLangCompletesNoRequestBeforeTheNextHealthCheck(t *testing.T) {
@@ -115,7 +114,10 @@ func TestReplacedSGLangCompletesNoRequestBeforeTheNextHealthCheck(t *testing.T) 
 		}
 		for _, id := range ids {
 			result, _ := f.waitForResult(id)
-			require.Equal(t, expected, result.Outcome.Cause)
+			// The first failure withdraws the worker.
+			if result.State != protocol.JobRejected || expected == protocol.CodeNone {
+				require.Equal(t, expected, result.Outcome.Cause)
+			}
 			require.Equal(t, expected == protocol.CodeNone, result.Outcome.Billed)
 			require.Equal(t, expected == protocol.CodeNone, gjson.GetBytes(result.Body, "choices").Exists())
 		}

@@ -49,6 +49,7 @@ type Client struct {
 	config            Config
 	loop              *eventloop.Loop
 	address, rootPath string
+	dialCount         atomic.Uint64
 
 	// mutex protects idle, and the fields that link an Exchange and its connection.
 	mutex sync.Mutex
@@ -63,6 +64,8 @@ type Request struct {
 	Body   []byte
 	// ClosesConnection keeps the connection from being used again.
 	ClosesConnection bool
+	// NeedsNewConnection keeps the request from using an idle connection.
+	NeedsNewConnection bool
 }
 
 // Handler receives one response.
@@ -154,7 +157,9 @@ func (c *Client) Send(x *Exchange, request Request, handler Handler) {
 	x.handler = handler
 	x.closesConnection, x.isDelayable = request.ClosesConnection, false
 	x.isRequestWritten.Store(false)
-	if idle := c.attachIdleConnection(x); idle != nil {
+	if request.NeedsNewConnection {
+		go c.dialAndSend(x, request)
+	} else if idle := c.attachIdleConnection(x); idle != nil {
 		idle.writeRequest(&request)
 		x.isRequestWritten.Store(true)
 	} else {
@@ -206,6 +211,9 @@ func (c *Client) dialAndSend(x *Exchange, request Request) {
 	case err != nil:
 		x.handler.HandleEnd(fmt.Errorf("%w: %w", ErrNotSent, err))
 	default:
+		if !request.NeedsNewConnection {
+			c.dialCount.Add(1)
+		}
 		conn.writeRequest(&request)
 		x.isRequestWritten.Store(true)
 		conn.socket.ServeThen(conn.handleInput, conn.handleClose)
@@ -235,6 +243,9 @@ func (c *Client) dial(ctx context.Context) (*connection, error) {
 	}
 	return conn, nil
 }
+
+// GetDialCount counts the connections that were opened because none was idle.
+func (c *Client) GetDialCount() uint64 { return c.dialCount.Load() }
 
 // NewChild returns an exchange that Close and CloseWrite of parent also apply to, even earlier ones.
 func (c *Client) NewChild(parent *Exchange) *Exchange {
