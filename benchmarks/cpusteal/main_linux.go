@@ -19,19 +19,21 @@ import (
 	"github.com/floorguard/floorguard/internal/base/cputime"
 )
 
-// Each core is taken for a uniformly distributed time between these, after an exponentially distributed pause.
+// Each core is taken for a uniformly distributed time from minSlice to --max-slice, after an exponentially
+// distributed pause.
 const (
 	minSlice = time.Millisecond
-	maxSlice = 5 * time.Millisecond
 	maxShare = 0.9
 )
 
 func main() {
 	share := pflag.Float64("share", 0.2, "the share of each core to take")
+	maxSlice := pflag.Duration("max-slice", 5*time.Millisecond, "the longest time for which a core is taken at once")
 	pflag.CommandLine.SetInterspersed(false)
 	pflag.Parse()
-	if *share <= 0 || *share > maxShare || pflag.NArg() == 0 {
-		log.Fatalf("usage: cpusteal [--share SHARE] COMMAND..., with SHARE above 0 and at most %g", maxShare)
+	if *share <= 0 || *share > maxShare || *maxSlice <= minSlice || pflag.NArg() == 0 {
+		log.Fatalf("usage: cpusteal [--share SHARE] [--max-slice DURATION] COMMAND..., "+
+			"with SHARE above 0 and at most %g, and DURATION above %s", maxShare, minSlice)
 	}
 	var cores unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &cores); err != nil {
@@ -42,7 +44,7 @@ func main() {
 	for core, remainingCount := 0, cores.Count(); remainingCount > 0; core++ {
 		if cores.IsSet(core) {
 			remainingCount--
-			go occupyCore(core, *share, started)
+			go occupyCore(core, *share, *maxSlice, started)
 			if err := <-started; err != nil {
 				log.Fatal(err)
 			}
@@ -65,7 +67,7 @@ func main() {
 }
 
 // occupyCore sends the result of its setup to started, and then runs a real-time thread on core forever.
-func occupyCore(core int, share float64, started chan<- error) {
+func occupyCore(core int, share float64, maxSlice time.Duration, started chan<- error) {
 	runtime.LockOSThread()
 	var only unix.CPUSet
 	only.Set(core)

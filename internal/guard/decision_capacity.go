@@ -13,6 +13,10 @@ import (
 // costSampleIndexes are the samples before which the costs are measured. A machine is often busy at the start.
 var costSampleIndexes = []int{0, 5, 60}
 
+// maxCalibrationLostShare is the routing.Speed.LostShare above which a guard with open tickets postpones a repeated
+// calibration, whose processor time the floors then need.
+const maxCalibrationLostShare = 0.2
+
 // measureCapacity keeps protocol.Pong.DecisionCapacity and ProcessCapacity current.
 func (n *Node) measureCapacity() {
 	var estimator capacity.Estimator
@@ -21,27 +25,36 @@ func (n *Node) measureCapacity() {
 		n.router.ProcessCapacity.Store(rates.Process)
 		n.router.DecisionCapacity.Store(rates.Shard)
 	}
+	isCalibrationDue := false
 	for index := 0; ; index++ {
-		if slices.Contains(costSampleIndexes, index) {
-			calibration := capacity.NewCalibration()
-			for range capacity.BurstCount {
+		isCalibrationDue = isCalibrationDue || slices.Contains(costSampleIndexes, index)
+		mayCalibrate := func() bool { return index == 0 || n.getLoadedLostShare() <= maxCalibrationLostShare }
+		if isCalibrationDue && mayCalibrate() {
+			calibration, burstCount := capacity.NewCalibration(), 0
+			for ; burstCount < capacity.BurstCount && mayCalibrate(); burstCount++ {
 				estimator.AddCosts(calibration.MeasureCosts())
 				publishRate()
 				wait.Sleep(n.ctx, capacity.BurstInterval)
 			}
+			isCalibrationDue = burstCount < capacity.BurstCount
 		}
 		publishRate()
 		if !wait.SleepAligned(n.ctx, capacity.SampleInterval) {
 			return
 		}
+		lostShare := n.getLoadedLostShare()
 		n.speed.useMeter(func(meter *routing.SpeedMeter) {
-			lostShare := float64(meter.StealPercent) / 100
-			if n.hasOpenTickets() { // The meter has no current samples otherwise.
-				lostShare = max(lostShare, meter.GetSpeed().LostShare)
-			}
-			estimator.AddLostShare(lostShare)
+			estimator.AddLostShare(max(lostShare, float64(meter.StealPercent)/100))
 		})
 	}
+}
+
+// getLoadedLostShare returns routing.Speed.LostShare, or 0 without open tickets, when the meter has no current samples.
+func (n *Node) getLoadedLostShare() (lostShare float64) {
+	if n.hasOpenTickets() {
+		n.speed.useMeter(func(meter *routing.SpeedMeter) { lostShare = meter.GetSpeed().LostShare })
+	}
+	return lostShare
 }
 
 // GetDecisionCapacity returns the estimates of a shard's second fastest replica, which leads if the fastest one fails.

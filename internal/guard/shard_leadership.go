@@ -36,6 +36,7 @@ func newShardLeadership(host *shardHost, tenure uint64) *shardLeadership {
 		workerStateCalls: make(chan chan []dispatch.WorkerState),
 	}
 	l.ctx, l.stop = context.WithCancel(node.ctx)
+	l.SetProcessShare(unknownBusyShare) // The first steps precede reviewLeadership.
 	return l
 }
 

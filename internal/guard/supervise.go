@@ -40,6 +40,7 @@ func (n *Node) superviseReplicas() {
 
 func (n *Node) superviseOnce() error {
 	n.speed.useMeter(func(meter *routing.SpeedMeter) {
+		meter.RecordRate(n.time.getMonotonic())
 		n.router.StealPercent.Store(uint32(meter.GetReportedSteal(n.time.getMonotonic())))
 		n.router.WorkRate.Store(meter.GetReportedRate(n.time.getMonotonic()))
 	})

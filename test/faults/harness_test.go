@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -25,6 +26,9 @@ import (
 
 // clusterCount is the default number of clusters that run at once. Three fit on two cores.
 const clusterCount = "3"
+
+// These limit the output of a failed test. The flag -output keeps everything.
+const maxLoggedLines, maxViolationRunes = 30, 500
 
 var (
 	runLongScenarios = flag.Bool("long", false, "also run the scenarios that are too long or too large for CI")
@@ -83,7 +87,9 @@ func runBench(t *testing.T, path string) *scenarioRun {
 	command.Stderr = &progress
 	t.Cleanup(func() {
 		if t.Failed() {
-			t.Logf("progress:\n%s\nguard logs:\n%s", &progress, run.readGuardLogs())
+			t.Logf("progress:\n%s\nguard logs:\n%s", getLastLines(progress.String(), maxLoggedLines),
+				getLastLines(run.readGuardLogs(), maxLoggedLines))
+			t.Log(run.summarizeFailure()) // It is last, so that it survives in a truncated log.
 		}
 	})
 	output, err := command.Output() // The exit status also covers P7.
@@ -94,6 +100,22 @@ func runBench(t *testing.T, path string) *scenarioRun {
 		slices.DeleteFunc(run.VoidReasons, func(reason string) bool { return strings.Contains(reason, "max_lag") }),
 	)
 	return run
+}
+
+// summarizeFailure returns the answers, the reasons for a void run, and the first violations of each failed promise.
+func (r *scenarioRun) summarizeFailure() string {
+	summary := fmt.Sprintf("%s: answers: %v; void: %q", r.t.Name(), r.Answers, r.VoidReasons)
+	for _, promise := range r.Promises {
+		if promise.Verdict == checker.VerdictFail {
+			summary += fmt.Sprintf("\n%s failed: %.*s", promise.ID, maxViolationRunes, fmt.Sprintf("%+v", promise.Violations))
+		}
+	}
+	return summary
+}
+
+func getLastLines(text string, lineCount int) string {
+	lines := slices.Collect(strings.Lines(text))
+	return strings.Join(lines[max(len(lines)-lineCount, 0):], "")
 }
 
 // assertNoFailedPromise includes P7 and P8.

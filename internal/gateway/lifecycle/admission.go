@@ -132,9 +132,12 @@ func (a *admission) classifyBestEffort(request *Request) (isShed bool) {
 	return !attempts.startKeyLookup(request)
 }
 
-// openGates sends the held requests that now fit their gates, and those that cannot be in-floor as best-effort.
+// openGates sends the held requests that now fit their gates, and some that cannot be in-floor as best-effort.
 func (a *admission) openGates(s *shardState) {
-	s.holdingGates.open(a, a.getGateClock(s), s.batches.getLowerRoundTrip())
+	s.holdingGates.open(a, a.getGateClock(s), s.batches.getLowerRoundTrip(), &s.fullGates)
+	if s.fullGates.demoteInTurn(a); len(s.fullGates) > 0 {
+		a.scheduleTick(a.now)
+	}
 }
 
 // demoteRequest implements gateOwner.
@@ -167,7 +170,7 @@ func (a *admission) release(request *Request) {
 
 // expireRequest ends a request that has timed out without a decision.
 func (a *admission) expireRequest(request *Request) {
-	if request.Contract != nil && !request.admission.queue.isInQuota() {
+	if request.Attempt.Resent && request.admission.gate.isLikelyInFloor() {
 		request.owner.congestion.recordTimeout(a.uptime)
 	}
 	a.tickets.finishRequest(request, a.getExpiryReason(request))

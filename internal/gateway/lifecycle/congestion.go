@@ -3,9 +3,9 @@ package lifecycle
 import "time"
 
 // The gates pass what the floors need. A leader that cannot decide that many attempts would decide each after its
-// timeout, for nothing, and the clients' retries would sustain that backlog. So once such a request times out
+// timeout, for nothing, and the clients' retries would sustain that backlog. So once such a request is sent and times out
 // during a round trip of over half of DecisionTimeout, a session sends only as many as keep the leader's queue short,
-// the newest first.
+// the newest first. The timeouts of a flood above a floor do not count, or it would limit every other contract.
 // journal/congestion-collapse.md has the measurements.
 
 const (
@@ -23,7 +23,7 @@ type congestionWindow struct {
 	attemptCount int
 	// pathDelay is the least recent round trip, as of the uptime sampledAt. It is 0 before the first.
 	pathDelay, sampledAt time.Duration
-	// timedOutAt is the last uptime at which a request that may be in-floor timed out.
+	// timedOutAt is the last uptime at which a request that was sent, and was probably in-floor, timed out.
 	timedOutAt time.Duration
 }
 

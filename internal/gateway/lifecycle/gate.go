@@ -30,6 +30,9 @@ const (
 	timeoutReserveShare, fillHeadroom = 0.15, 1.1
 	// gateRetentionWindows exceeds the age of any request that can be decided.
 	gateRetentionWindows = 8
+	// maxDemotionCount held requests leave a shard's full gates at once. Thousands of refusals in one round would
+	// keep the gateway from every in-floor request for hundreds of milliseconds.
+	maxDemotionCount = 128
 )
 
 // getGateBurst returns how many attempts of a contract can be conforming at once.
@@ -64,7 +67,7 @@ type floorGate struct {
 	held []*Request
 	// wasFlooding says that the previous window ended with held requests above the floor, and isFlooding that this did.
 	wasFlooding, isFlooding bool
-	// isListed says that a shard's holdingGates has the gate.
+	// isListed says that a shard's holdingGates or fullGates has the gate.
 	isListed bool
 	// isFull says that an answer had Update.FloorFull.
 	isFull bool
@@ -160,7 +163,11 @@ func (g *floorGate) hasBurstShare() bool {
 func (g *floorGate) isBehind(clock gateClock) bool {
 	timeLeft := float64(g.held[0].timeout.getTimeLeft(clock.now)) - timeoutReserveShare*float64(clock.decisionTimeout)
 	roundTripCount := max(timeLeft/float64(max(clock.roundTrip, 1))-1, 1)
-	return !clock.isLeaderOverloaded() && float64(g.undecidedCount) < fillHeadroom*g.getRemainingShare()/roundTripCount
+	share := g.getRemainingShare()
+	if g.wasFlooding && g.progress.usedCount < g.contractBurst { // The first answers do not show the other gateways.
+		share = min(share, float64(g.rate))
+	}
+	return !clock.isLeaderOverloaded() && float64(g.undecidedCount) < fillHeadroom*share/roundTripCount
 }
 
 // addRequest counts a request that may be in-floor as undecided, or holds it and lists the gate in its shard.
@@ -263,11 +270,16 @@ func (q gateQueue) countRequests() (count int) {
 
 // releaseInTurn passes up to maxCount held requests to send, one from each gate in turn, and returns their count.
 func (q *gateQueue) releaseInTurn(maxCount int, isCongested bool, send func(*Request)) (count int) {
+	return q.visitInTurn(maxCount, func(gate *floorGate) { send(gate.release(isCongested)) })
+}
+
+// visitInTurn calls visit up to maxCount times, for each gate with a held request in turn, and returns that count.
+func (q *gateQueue) visitInTurn(maxCount int, visit func(*floorGate)) (count int) {
 	for count < maxCount && len(*q) > 0 {
 		gate := (*q)[0]
 		(*q)[0], *q = nil, (*q)[1:]
 		if gate.dropEnded() {
-			send(gate.release(isCongested))
+			visit(gate)
 			count++
 		}
 		if gate.isListed = gate.dropEnded(); gate.isListed {
@@ -284,21 +296,24 @@ type gateOwner interface {
 	demoteRequest(request *Request)
 }
 
-// open sends the held requests that now fit their gates, and demotes those that cannot be in-floor. One that has less
-// than minTimeLeft would time out before its answer, and must not use the floor.
-func (q *gateQueue) open(owner gateOwner, clock gateClock, minTimeLeft time.Duration) {
+// open sends the held requests that now fit their gates, and moves the gates whose floor is full to fullGates. A request
+// that has less than minTimeLeft would time out before its answer, and must not use the floor.
+func (q *gateQueue) open(owner gateOwner, clock gateClock, minTimeLeft time.Duration, fullGates *gateQueue) {
+	*q, *fullGates = append(*q, *fullGates...), nil // A new plan may have revoked the leader's statement.
 	*q = slices.DeleteFunc(*q, func(gate *floorGate) bool {
 		// The next window's statement replaces that of the gate's own.
 		isFull := gate.isFull &&
 			(owner.isFloorFull(gate.key.poolKey, gate.key.window) || owner.isFloorFull(gate.key.poolKey, gate.key.window+1))
-		for gate.dropEnded() && (isFull || gate.held[0].ReceivedAt < gate.concurrencyFullAt) {
-			gate.isFlooding = isFull && gate.floor > 0
-			request := gate.takeHeld(false)
-			request.admission.gate.leave()
-			owner.demoteRequest(request)
+		if isFull && gate.dropEnded() {
+			gate.isFlooding, *fullGates = gate.floor > 0, append(*fullGates, gate)
+			return true
+		}
+		for gate.dropEnded() && gate.held[0].ReceivedAt < gate.concurrencyFullAt {
+			gate.isFlooding = false
+			gate.demoteOldest(owner)
 		}
 		for gate.dropEnded() && gate.held[0].timeout.getTimeLeft(clock.now) < minTimeLeft {
-			gate.held[0].admission.gate.leave()
+			gate.held[0].admission.gate.floorGate = nil // It keeps isWaiting, so that no new session sends it.
 		}
 		for gate.dropEnded() && (gate.hasRoom(clock) || gate.isBehind(clock)) {
 			restateRequest(gate.release(false))
@@ -308,14 +323,31 @@ func (q *gateQueue) open(owner gateOwner, clock gateClock, minTimeLeft time.Dura
 	})
 }
 
+// demoteInTurn demotes up to maxDemotionCount held requests, one from each gate in turn.
+func (q *gateQueue) demoteInTurn(owner gateOwner) {
+	q.visitInTurn(maxDemotionCount, func(gate *floorGate) { gate.demoteOldest(owner) })
+}
+
+// demoteOldest requires a held request.
+func (g *floorGate) demoteOldest(owner gateOwner) {
+	request := g.takeHeld(false)
+	request.admission.gate.leave()
+	owner.demoteRequest(request)
+}
+
 // gateEntry is a request's membership of a gate. It is the zero value unless the request may be in-floor and is
 // undecided.
 type gateEntry struct {
 	floorGate *floorGate
-	isWaiting bool // in floorGate.held
+	isWaiting bool // in floorGate.held, or dropped from it to time out
 }
 
 func (r *Request) isHeldByGate() bool { return r.admission.gate.isWaiting }
+
+// isLikelyInFloor reports whether the request is in a gate whose floor can probably take all its requests.
+func (e *gateEntry) isLikelyInFloor() bool {
+	return e.floorGate != nil && !e.floorGate.isOversubscribed()
+}
 
 // isInBurst reports whether the request's gate holds other requests.
 func (r *Request) isInBurst() bool {

@@ -8,6 +8,8 @@ import (
 // A wake-up costs more than a request, so ticks are only as frequent as the timeouts that can expire need.
 const (
 	busyTickInterval = 10 * time.Millisecond
+	// demotionTickInterval applies while full gates hold requests, of which each tick takes maxDemotionCount.
+	demotionTickInterval = time.Millisecond
 	// lightTickInterval applies while the gateway is degraded, and to fewer than minBusyRequests that only wait for
 	// their leaders or workers.
 	lightTickInterval = 25 * time.Millisecond
@@ -73,6 +75,8 @@ func (m *Machine) tickShard(s *shardState) {
 
 func (m *Machine) getTickInterval() time.Duration {
 	switch {
+	case slices.ContainsFunc(m.shards, func(s *shardState) bool { return len(s.fullGates) > 0 }):
+		return demotionTickInterval
 	case m.requests.getCount() >= minBusyRequests || m.requests.hasWaiting() ||
 		slices.ContainsFunc(m.shards, (*shardState).needsBusyTicks):
 		return busyTickInterval

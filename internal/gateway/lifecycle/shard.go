@@ -14,7 +14,8 @@ type shardState struct {
 	attempts   attemptQueue
 	congestion congestionWindow
 	// holdingGates outlive a generation of the session, since their requests were never sent.
-	holdingGates gateQueue
+	// fullGates have those whose floor is full, until their requests are demoted.
+	holdingGates, fullGates gateQueue
 
 	restatement restatement
 	settlements settlementQueue

@@ -16,8 +16,11 @@ import (
 // modelGuard is a machine on which a leadership with a load of 1 needs 1/speed of its cores.
 type modelGuard struct {
 	speed, coreCount, stolenShare float64
-	meter                         SpeedMeter
-	policies                      map[protocol.ShardID]*HandoverPolicy
+	// stoppedShare of the time is lost in exponentially distributed stops. sampledUntil is the end of their last sample.
+	stoppedShare float64
+	sampledUntil time.Duration
+	meter        SpeedMeter
+	policies     map[protocol.ShardID]*HandoverPolicy
 }
 
 // placementModel runs the policies of three guards, each with a replica of every shard.
@@ -74,13 +77,28 @@ func (m *placementModel) runFor(duration time.Duration) {
 			guard.meter.StealPercent = int(100 * guard.stolenShare)
 			runningShare := (1 - guard.stolenShare) * min(guard.coreCount*guard.speed/(float64(count)*m.load), 1)
 			slept := time.Duration(float64(SpeedSampleInterval+timerSlack) / runningShare * (1 + m.random.Float64()/10))
-			for range interval / slept {
-				guard.meter.AddSample(slept, time.Duration(float64(10*time.Microsecond)/guard.speed), 0)
+			if guard.stoppedShare > 0 {
+				m.addStoppedSamples(guard)
+			} else {
+				for range interval / slept {
+					guard.meter.AddSample(slept, time.Duration(float64(10*time.Microsecond)/guard.speed), 0)
+				}
 			}
+			guard.meter.RecordRate(m.now)
 		}
 		for index := range m.states {
 			m.reviewLeadership(&m.states[index], interval)
 		}
+	}
+}
+
+// addStoppedSamples models a stop in every second sleep.
+func (m *placementModel) addStoppedSamples(guard *modelGuard) {
+	meanStop := 2 * float64(SpeedSampleInterval) * guard.stoppedShare / (1 - guard.stoppedShare)
+	for guard.sampledUntil < m.now {
+		slept := SpeedSampleInterval + time.Duration(float64(m.random.IntN(2))*m.random.ExpFloat64()*meanStop)
+		guard.meter.AddSample(slept, 10*time.Microsecond, 0)
+		guard.sampledUntil += slept
 	}
 }
 
@@ -156,6 +174,23 @@ func TestOverloadOfEqualGuardsMovesNothing(t *testing.T) {
 		assert.Zero(t, m.handoverCount)
 		assert.Equal(t, 1, slices.Max(m.countLeaderships()))
 	}
+}
+
+func TestEquallyStoppedGuardsRarelyHandOver(t *testing.T) {
+	const runCount = 100
+	handoverCount := 0
+	for seed := range uint64(runCount) {
+		m := newPlacementModel(1)
+		m.load, m.random = 0.1, rand.New(rand.NewPCG(seed, 0))
+		for index := range m.guards {
+			m.guards[index].stoppedShare = 0.8
+		}
+		m.runFor(sustainedSpeedTime)
+		m.states[0].RoundTrip, m.handoverCount = 4*slowRoundTrip, 0
+		m.runFor(6 * time.Second)
+		handoverCount += m.handoverCount
+	}
+	assert.Less(t, handoverCount, runCount/2)
 }
 
 func TestBusyLeaderLeavesAMachineWithStealOnce(t *testing.T) {

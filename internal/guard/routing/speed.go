@@ -16,6 +16,9 @@ const (
 	maxLateness = 100 * time.Millisecond
 	// speedPeriod is the time over which a measurement averages. One pause is at most a third of it.
 	speedPeriod = 3 * maxLateness
+	// A guard reports its lowest speed of the last sustainedSpeedTime. The speed of a starved one varies severalfold from
+	// one speedPeriod to the next, so equally starved guards would otherwise pass a leadership around.
+	sustainedSpeedTime = 3 * time.Second
 
 	// A process is stalling if pauses of at least minPauseTime took over half of the last stallPeriod. That delays
 	// requests as much as a pause that causes an election. Waits for a core are shorter than minPauseTime, and
@@ -48,6 +51,12 @@ type Speed struct {
 
 type speedSample struct{ elapsed, lost, workTime, ownTime time.Duration }
 
+// rateSample is a Speed.WorkRate and its monotonic time.
+type rateSample struct {
+	rate      uint64
+	sampledAt time.Duration
+}
+
 // SpeedMeter derives a Speed from samples. The zero value is ready.
 type SpeedMeter struct {
 	// StealPercent is the present one of the machine, which the caller sets.
@@ -56,6 +65,8 @@ type SpeedMeter struct {
 	// samples are the fewest latest ones that cover speedPeriod. elapsed, lost and ownTime are their sums.
 	samples                []speedSample
 	elapsed, lost, ownTime time.Duration
+	// recentRates are the known rates that RecordRate has found within sustainedSpeedTime of its last call.
+	recentRates []rateSample
 
 	limit                 uint64
 	limitStealPercent     int
@@ -125,10 +136,22 @@ func (m *SpeedMeter) computeSpeed(minLostShare float64) Speed {
 	return Speed{LostShare: lostShare, BusyShare: busyShare, WorkRate: workRate, StealPercent: m.StealPercent}
 }
 
+// RecordRate makes the present WorkRate a bound on GetReportedRate, for sustainedSpeedTime from the monotonic time now.
+func (m *SpeedMeter) RecordRate(now time.Duration) {
+	m.recentRates = slices.DeleteFunc(m.recentRates,
+		func(sample rateSample) bool { return now-sample.sampledAt >= sustainedSpeedTime })
+	if rate := m.computeSpeed(m.getPausedShare()).WorkRate; rate != 0 {
+		m.recentRates = append(m.recentRates, rateSample{rate, now})
+	}
+}
+
 // GetReportedRate returns the WorkRate to tell the peers at the monotonic time now. It counts every recent pause, so
 // that a leader that is stalling does not hand over to a guard that paused nearly as long.
 func (m *SpeedMeter) GetReportedRate(now time.Duration) uint64 {
 	rate := m.computeSpeed(m.getPausedShare()).WorkRate
+	for _, sample := range m.recentRates {
+		rate = min(rate, sample.rate)
+	}
 	if now < m.limitUntil {
 		return min(rate, m.limit)
 	}
