@@ -2,7 +2,7 @@
 
 - **Found by:** runs of the benchmarks (`../packet-loss.md`, `../peak-runs.md`). A developer (a model) isolated the causes.
 - **Symptom:** In-floor requests wait over 4 s and get `guard_unavailable`. Without the best-effort load, the same gateway misses no floor.
-- **State:** Partly fixed. `TestStarvedGatewayKeepsItsFloors` is still expected to fail.
+- **State:** Partly fixed. `TestStarvedGatewayDelaysNoContract` is still expected to fail.
 
 | Cause | Change | Test |
 |---|---|---|
@@ -39,3 +39,17 @@ Their shares on time were at most 0.02 points lower.
 - No order helped on shared connections. In a profile at 92%, writing to clients took 23% of the gateway's time, accepting 12%, reading 10%, and handling the requests that it had read 13%.
   Deferring the refusals was not built: the client would open a connection for each.
 - The test also asserts P7, which its scenario breaks by itself. Without any best-effort load, 89% were on time: a request needs the gateway to run four times, and its stops are exponential, with a mean of 45 ms.
+
+## The test depended on the processor's speed
+
+CI failed `TestStarvedGatewayKeepsItsFloors`. On 5 cores without steal, 0.4.0 missed floors in its one run, and later builds in 2 of 3. Every refused request in the two runs that were traced had waited over 4 s.
+The gateway got 89 ms a second, and answered about 1,400 of its 3,000 requests a second. 59% of its time was in system calls. The tenants share their connections, so no order finds the in-floor requests sooner:
+the backlog reached 10,000, which is 3.4 s even in the order of arrival. The floors alone passed twice with 50% of each core taken.
+
+So the scenario is outside the promise's condition that a gateway can read every header, and passed only where the backlog stayed below 4 s. The test now has the same load and 6 s of starvation in two parts of 3 s, which is less strict.
+Such a scenario passed 5 of 5 runs with 50% taken, and the former one failed its one run with 40%. `TestStarvedGatewayDelaysNoContract` keeps the former one.
+
+| Option | Result |
+|---|---|
+| Decide requests that are older than 5 s | Not built: the ledger, reservations and the finality of usage all depend on that age |
+| Drop SYN packets once the accept queue is stale | Not built: it only moves the wait to where reports do not see it |

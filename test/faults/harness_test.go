@@ -72,6 +72,13 @@ func runScenarioFile(t *testing.T, path string) *scenarioRun {
 
 // runBench runs a scenario, and asserts only that the run is valid.
 func runBench(t *testing.T, path string) *scenarioRun {
+	run := executeBench(t, path)
+	run.assertValid()
+	return run
+}
+
+// executeBench runs a scenario, and requires only a report.
+func executeBench(t *testing.T, path string) *scenarioRun {
 	run := &scenarioRun{t: t, directory: filepath.Join(cmp.Or(*outputDirectory, t.TempDir()), t.Name())}
 	var progress bytes.Buffer
 	command := exec.CommandContext(
@@ -94,12 +101,13 @@ func runBench(t *testing.T, path string) *scenarioRun {
 	})
 	output, err := command.Output() // The exit status also covers P7.
 	require.NoError(t, json.Unmarshal(output, &run.Report), "bench: %v", err)
-	// A late generator voids only the promises on latency.
-	assert.Empty(
-		t,
-		slices.DeleteFunc(run.VoidReasons, func(reason string) bool { return strings.Contains(reason, "max_lag") }),
-	)
 	return run
+}
+
+// assertValid allows a late generator, which voids only the promises on latency.
+func (r *scenarioRun) assertValid() {
+	isLag := func(reason string) bool { return strings.Contains(reason, "max_lag") }
+	assert.Empty(r.t, slices.DeleteFunc(slices.Clone(r.VoidReasons), isLag))
 }
 
 // summarizeFailure returns the answers, the reasons for a void run, and the first violations of each failed promise.

@@ -29,6 +29,12 @@ func TestStarvedGatewayDelaysNoContract(t *testing.T) {
 	knownbug.ExpectIntermittentFailure(t, idleCores, assertNoPromiseFails("test/faults/testdata/starved-gateway.yaml"))
 }
 
+func TestFloodMissesNoFloorOnASlowShardWithSteal(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "on 5 cores with 15% steal", func(t *testing.T) {
+		runBench(t, filepath.Join("testdata", "contract-flood.yaml")).assertOnlyThesePromisesMayFail("P7")
+	})
+}
+
 func TestFloodOnSaturatedCoresDelaysNoContract(t *testing.T) {
 	knownbug.ExpectIntermittentFailure(t, "on 2 cores", assertNoPromiseFails("scenarios/faults/saturated-machine.yaml"))
 }

@@ -18,9 +18,21 @@ func (r *scenarioRun) assertOnlyThesePromisesMayFail(ids ...string) {
 	}
 }
 
-// The pauses of the guards alone break P7.
+// The pauses of the guards alone break P7. The scenario's 20% of their time suffices for the floors only if the host
+// takes none of it: with steal, the floors alone are missed too. The next test applies on any host.
 func TestFloodAboveAFloorMissesNoFloorOnASlowShard(t *testing.T) {
-	runBench(t, filepath.Join("testdata", "contract-flood.yaml")).assertOnlyThesePromisesMayFail("P7")
+	const maxPeakSteal = 0.05
+	run := executeBench(t, filepath.Join("testdata", "contract-flood.yaml"))
+	if steal := run.Phases[0].Roles["guard"].Steal; steal != nil && steal.Peak > maxPeakSteal {
+		run.assertOnlyThesePromisesMayFail("P1", "P7")
+		t.Skipf("P1 is not tested: the peak steal was %.2f, above %.2f", steal.Peak, maxPeakSteal)
+	}
+	run.assertValid()
+	run.assertOnlyThesePromisesMayFail("P7")
+}
+
+func TestFloodAboveAFloorBuildsNoBacklogAtASlowLeader(t *testing.T) {
+	runBench(t, filepath.Join("testdata", "contract-flood-long-timeout.yaml")).assertOnlyThesePromisesMayFail("P7")
 }
 
 // The guards' remaining time is less than the floors alone need, so no request can be shed in their favor.
