@@ -23,15 +23,15 @@ Five cores of a shared guest. `cpusteal` took slices of up to 40 ms. A cell has 
 
 | Build | Host's steal only, up to 7% | 15% taken | 25% taken | 40% taken |
 |---|---|---|---|---|
-| Before | 1 of 5 | BEFORE15 | | |
+| Before | 1 of 5 | 1 of 5 | | |
 | The first fix alone | 4 of 4 | | 1 of 9 | |
 | That, without the congestion limit, the wait for a pong, the whole share or any handover | 1 of 1 | | 2 of 4 | |
 | All but the two fixes for held requests, with a congestion target of 3/8 | | 4 of 5 | | |
 | That without any handover | | 4 of 5 | | |
-| **Shipped** | 2 of 3 | AFTER15 | | 0 of 3 |
+| **Shipped** | 2 of 3 | 5 of 8; 5 of 5 later | | 0 of 3 |
 | No flood: the first fix alone; shipped | | | 1 of 2 | 1 of 3 |
 
-The other fixes were not measured singly on processes. In `experiments/stopped-guards-simulation.patch`, with a share of 88% and a cycle of 80 ms, 6 of 30 seeds fail without the flood.
+Four of the later five runs also had the faster handover of a stalling leader. The other fixes were not measured singly on processes. In `experiments/stopped-guards-simulation.patch`, with a share of 88% and a cycle of 80 ms, 6 of 30 seeds fail without the flood.
 With it 11 failed before, 9 without the congestion limit, and 8 with the second to fourth fix. The patch's own test still fails one seed of eight, where a flooding contract misses its own floor.
 
 | What failed | Result |

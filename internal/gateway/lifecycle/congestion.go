@@ -3,9 +3,9 @@ package lifecycle
 import "time"
 
 // The gates pass what the floors need. A leader that cannot decide that many attempts would decide each after its
-// timeout, for nothing, and the clients' retries would sustain that backlog. So once such a request is sent and times out
-// during a round trip of over half of DecisionTimeout, a session sends only as many as keep the leader's queue short,
-// the newest first. The timeouts of a flood above a floor do not count, or it would limit every other contract.
+// timeout, for nothing, and the clients' retries would sustain that backlog. So once such a request is sent, and times
+// out during a round trip of over half of DecisionTimeout, a session sends only as many as keep the leader's queue
+// short, the newest first. The timeouts of a flood above a floor do not count, or it would limit every other contract.
 // journal/congestion-collapse.md has the measurements.
 
 const (

@@ -296,8 +296,8 @@ type gateOwner interface {
 	demoteRequest(request *Request)
 }
 
-// open sends the held requests that now fit their gates, and moves the gates whose floor is full to fullGates. A request
-// that has less than minTimeLeft would time out before its answer, and must not use the floor.
+// open sends the held requests that now fit their gates, and moves the gates whose floor is full to fullGates.
+// A request that has less than minTimeLeft would time out before its answer, and must not use the floor.
 func (q *gateQueue) open(owner gateOwner, clock gateClock, minTimeLeft time.Duration, fullGates *gateQueue) {
 	*q, *fullGates = append(*q, *fullGates...), nil // A new plan may have revoked the leader's statement.
 	*q = slices.DeleteFunc(*q, func(gate *floorGate) bool {
