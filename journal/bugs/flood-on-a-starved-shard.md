@@ -44,7 +44,7 @@ With it 11 failed before, 9 without the congestion limit, and 8 with the second 
 
 It assumes that the guards keep 20% of their time. With steal they do not, and the floors alone are missed (the last row). So it asserts P1 only if the run's peak steal is at most 5%.
 That threshold is below the 25% at which the floors alone were seen to fail; between them lies the open bug.
-`TestFloodAboveAFloorBuildsNoBacklogAtASlowLeader` has the same load and stops on any host, with a decision timeout of 4 s and HTTP/2. It is less strict. With 40% taken it passed at 8 and 10% of further steal, and failed at 19%.
+`TestFloodAboveAFloorBuildsNoBacklogAtASlowLeader` has the same load and stops on any host, with a decision timeout of 4 s and HTTP/2. It is less strict. With 40% taken it passed at 8 and 10% of further steal, and failed at 19%. A build whose gates hold nothing failed it in one run of one, by a single floor.
 
 ## Cost
 

@@ -1,5 +1,5 @@
 # contract-flood.yaml with a decision timeout that a host's steal does not use up. A flood that reached the leader
-# would still exceed it within two seconds. HTTP/2 keeps the waiting requests from exhausting the descriptors.
+# would still exceed it. HTTP/2 keeps the waiting requests from exhausting the descriptors.
 cluster: {gateways: 4, workers: 32, workers_per_process: 16, slots: 16, capacity_rps: 200, service_time_ms: 20, arguments: {guard: [--gomaxprocs, "1"], gateway: [--gomaxprocs, "1", --decision-timeout, 4s]}}
 client: {generators: 2, protocol: http2, timeout: 20s, drain: 30s}
 limits: {max_lag: 1m}
