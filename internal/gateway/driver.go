@@ -36,6 +36,7 @@ func (g *gateway) finishRound() time.Duration {
 	now := g.lock()
 	g.machine.Workers.SetStreamGap(g.loop.GetStreamGap())
 	g.machine.SetFlushInterval(g.loop.ScaleInterval(g.config.FlushInterval))
+	g.machine.SetHandshakeDelay(g.server.GetHandshakeDelay())
 	g.repeatConfirmations(now)
 	next := g.machine.Advance(now)
 	g.sendKeepalives(now)

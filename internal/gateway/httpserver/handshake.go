@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"crypto/tls"
+	"time"
 
 	"github.com/floorguard/floorguard/internal/net/eventloop"
 )
@@ -16,6 +17,11 @@ func (c *Conn) runHandshake(secure *tls.Conn) {
 	} else {
 		c.finish()
 	}
+}
+
+// GetHandshakeDelay returns how long the handshakes of sources with reserved connections wait for a processor.
+func (s *Server) GetHandshakeDelay() time.Duration {
+	return s.Loop.GetTaskDelay(eventloop.PriorityPreferred)
 }
 
 // chooseHandshakePriority prefers a source with reserved connections even if it is heavy, as a delay makes it.

@@ -89,6 +89,8 @@ type headroomController struct {
 	// contractWaits has the requests that may be in-floor, and allWaits every request.
 	contractWaits, allWaits waitMeter
 	work, usualWork         decayingSum
+	// handshakeDelay is the last argument of Machine.SetHandshakeDelay.
+	handshakeDelay time.Duration
 	// pressureTime is the time for which this gateway's own pressure has exceeded 1, without its stalls.
 	pressureTime, standingUntil time.Duration
 	// limit is 0 while there is none. workByTenant is kept only under a limit.
@@ -130,6 +132,13 @@ func (c *headroomController) recordWait(wait time.Duration, mayBeInFloor bool) {
 	}
 }
 
+// getContractPressure includes the requests that wait for their connections' handshakes. Those yield to open
+// connections, so best-effort requests would otherwise take both their time and the client's idle connections.
+func (c *headroomController) getContractPressure() float64 {
+	handshakePressure := waitsPerTargetDelay * float64(c.handshakeDelay) / float64(c.targetDelay)
+	return max(c.contractWaits.getPressure(c.now), min(handshakePressure, maxWaitPressure))
+}
+
 // updateWorkLimit integrates the pressure, which is 1 at the target. From 2 on, the limit falls as fast as the work
 // decays, which stops the heavy tenants.
 func (c *headroomController) updateWorkLimit() {
@@ -138,7 +147,7 @@ func (c *headroomController) updateWorkLimit() {
 		return
 	}
 	urgentPressure := max(
-		c.contractWaits.getPressure(c.now),
+		c.getContractPressure(),
 		min(float64(c.outputDelay)/float64(MaxOutputDelay), maxWaitPressure),
 	)
 	pressure := max(urgentPressure, c.allWaits.getPressure(c.now))
@@ -189,7 +198,7 @@ func (c *headroomController) detectStandingQueue(now, elapsed time.Duration, pre
 // scheduler gives it no more time than its neighbors. If it is merely busy, or stopped by a hypervisor, their shedding
 // would not help it.
 func (c *headroomController) getSharedPressure() protocol.Pressure {
-	pressure := c.contractWaits.getPressure(c.now)
+	pressure := c.getContractPressure()
 	if pressure < minSharedPressure || c.now >= c.standingUntil || c.config.MeasureContention == nil {
 		return 0
 	}

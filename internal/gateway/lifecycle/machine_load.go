@@ -63,3 +63,6 @@ func (m *Machine) SetFlushInterval(interval time.Duration) { m.config.FlushInter
 
 // SetOutputDelay takes the time for which the oldest output of any stream has waited for this process to write it.
 func (m *Machine) SetOutputDelay(delay time.Duration) { m.outputDelay = delay }
+
+// SetHandshakeDelay takes the time for which the TLS handshakes of contracts' clients wait for this process.
+func (m *Machine) SetHandshakeDelay(delay time.Duration) { m.admission.headroom.handshakeDelay = delay }

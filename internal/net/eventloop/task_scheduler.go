@@ -145,6 +145,18 @@ func (s *taskScheduler) endRound(
 	return s.waitingCount < waitingCount
 }
 
+// GetTaskDelay returns the wait of the oldest task that is yet to start, of the key of priority whose turn is next.
+func (l *Loop) GetTaskDelay(priority Priority) time.Duration {
+	l.tasks.mutex.Lock()
+	defer l.tasks.mutex.Unlock()
+	if next := l.tasks.classes[priority].rotation.Front(); next != nil {
+		if oldest := next.Value.(*taskQueue).unstarted.Front(); oldest != nil {
+			return time.Since(l.start) - oldest.Value.(*Task).since
+		}
+	}
+	return 0
+}
+
 func (s *taskScheduler) stop() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
