@@ -71,7 +71,6 @@ func (s *Server) acceptConns(listener net.Listener, isHeavy bool) {
 				s.evictConnections(isHeavy)
 			}
 		}
-		conn.socket.SetPriority(conn.chooseFirstPriority())
 		conn.start()
 		if acceptCount%acceptsPerYield == 0 {
 			if queue := s.getHeavyQueue(); queue != nil {

@@ -189,9 +189,9 @@ func (c *Conn) evict() {
 // start begins to serve the connection, without blocking.
 func (c *Conn) start() {
 	if secure, isSecure := c.stream.(*tls.Conn); isSecure {
-		c.server.handshakeCount.Add(1)
-		go c.runHandshake(secure) // It cannot resume after eventloop.ErrWouldBlock.
+		c.startHandshake(secure)
 	} else {
+		c.socket.SetPriority(c.chooseFirstPriority())
 		c.park()
 	}
 }

@@ -7,16 +7,22 @@ import (
 	"github.com/floorguard/floorguard/internal/net/eventloop"
 )
 
-// runHandshake computes in the turns of an eventloop.Task. A handshake costs up to 30 requests, and each response that
-// it delays makes an HTTP/1.1 client open another connection. So open connections go first, and sources take turns.
-func (c *Conn) runHandshake(secure *tls.Conn) {
-	err := c.socket.RunHandshake(c.server.Loop.NewTask(c.chooseHandshakePriority(), c.source), secure.Handshake)
-	c.server.handshakeCount.Add(-1)
-	if err == nil {
+// startHandshake computes in the turns of an eventloop.Task. A handshake costs up to 30 requests, and each response
+// that it delays makes an HTTP/1.1 client open another connection. So open connections go first, and sources take
+// turns. The first request has the priority of its handshake: until it is answered, the client cannot reuse the
+// connection, and dials again.
+func (c *Conn) startHandshake(secure *tls.Conn) {
+	c.server.handshakeCount.Add(1)
+	priority := c.chooseHandshakePriority()
+	c.socket.StartHandshake(c.server.Loop.NewTask(priority, c.source), secure.Handshake, func(err error) {
+		c.server.handshakeCount.Add(-1)
+		if err != nil {
+			c.finish()
+			return
+		}
+		c.socket.SetPriority(priority)
 		c.park()
-	} else {
-		c.finish()
-	}
+	})
 }
 
 // GetHandshakeDelay returns how long the handshakes of sources with reserved connections wait for a processor.

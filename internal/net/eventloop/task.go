@@ -16,7 +16,9 @@ type Task struct {
 	priority Priority
 	key      any
 	granted  chan struct{}
-	hasTurn  bool
+	// handleGrant, unless nil, is called at the next grant, with taskScheduler.mutex held.
+	handleGrant func()
+	hasTurn     bool
 	// hasStarted says that the task has had a turn.
 	hasStarted bool
 	waitTime   time.Duration
@@ -56,6 +58,7 @@ func (t *Task) GetWaitTime() time.Duration { return t.waitTime }
 // beginTurn is BeginTurn, but gives up with the error of checkCancelled, which it calls after each signal.
 func (t *Task) beginTurn(signal <-chan struct{}, checkCancelled func() error) error {
 	if t.hasTurn {
+		t.hasStarted = true
 		return nil
 	} else if err := checkCancelled(); err != nil {
 		return err
@@ -72,16 +75,21 @@ func (t *Task) beginTurn(signal <-chan struct{}, checkCancelled func() error) er
 		case <-signal:
 		}
 		if err := checkCancelled(); err != nil {
-			if !t.hasTurn && !t.loop.tasks.removeTask(t) {
-				<-t.granted
-				t.hasTurn = true
-			}
+			t.leaveQueue()
 			t.EndTurn()
 			return err
 		}
 	}
 	t.hasStarted = true
 	return nil
+}
+
+// leaveQueue ends the task's wait. The task may have got its turn meanwhile.
+func (t *Task) leaveQueue() {
+	if !t.hasTurn && !t.loop.tasks.removeTask(t) {
+		<-t.granted
+		t.hasTurn = true
+	}
 }
 
 // EndTurn ends the task's turn, if it has one.
@@ -107,13 +115,36 @@ func (s *Socket) RunHandshake(task *Task, handshake func() error) error {
 	return handshake()
 }
 
-func (s *Socket) beginTurn() error {
-	return s.task.beginTurn(s.reader.signal, func() error {
-		if s.IsClosed() {
-			return net.ErrClosed
-		} else if !s.task.hasStarted && s.hasHangup.Load() {
-			return io.EOF
+// StartHandshake is RunHandshake on a new goroutine, which then calls finish. That goroutine starts only with the first
+// turn: thousands of handshakes can wait, and each garbage collection would scan their stacks.
+// It gives the socket PriorityPeer, so a started handshake does not wait behind the input of new connections.
+func (s *Socket) StartHandshake(task *Task, handshake func() error, finish func(error)) {
+	s.SetPriority(PriorityPeer)
+	task.handleGrant = s.stopServing
+	s.ServeThen(s.hasHangup.Load, func() {
+		task.leaveQueue()
+		err := s.checkPeer(task)
+		if err == nil {
+			err = s.RunHandshake(task, handshake)
 		}
-		return nil
+		task.EndTurn()
+		finish(err)
 	})
+	if !s.loop.tasks.addTask(task, time.Since(s.loop.start)) {
+		s.loop.RequestRound()
+	}
+}
+
+func (s *Socket) beginTurn() error {
+	return s.task.beginTurn(s.reader.signal, func() error { return s.checkPeer(s.task) })
+}
+
+// checkPeer returns an error if the result of task is no longer needed.
+func (s *Socket) checkPeer(task *Task) error {
+	if s.IsClosed() {
+		return net.ErrClosed
+	} else if !task.hasStarted && s.hasHangup.Load() {
+		return io.EOF
+	}
+	return nil
 }

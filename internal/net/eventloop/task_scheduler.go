@@ -178,6 +178,10 @@ func (s *taskScheduler) grantTurnsLocked(now time.Duration) {
 		class.grantedAt = now
 		class.runningCount++
 		s.runningCount++
+		if task.handleGrant != nil {
+			task.handleGrant()
+			task.handleGrant = nil
+		}
 		task.granted <- struct{}{}
 	}
 }
