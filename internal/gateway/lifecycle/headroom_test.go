@@ -180,3 +180,16 @@ func TestPressureOfANeighborShedsUntilItEnds(t *testing.T) {
 	c.run(time.Second, 500, 2000)
 	require.Empty(t, c.run(time.Second, 500, 2000).shedRPS)
 }
+
+func TestWaitingHandshakesShedBestEffortRequestsUntilTheyEnd(t *testing.T) {
+	c := newCoreModel(t)
+	require.Empty(t, c.run(time.Second, 500, 2000).shedRPS)
+	c.SetHandshakeDelay(100 * time.Millisecond)
+	c.run(500*time.Millisecond, 500, 2000)
+	result := c.run(500*time.Millisecond, 500, 2000)
+	require.Greater(t, result.shedRPS[bestEffortTenant], 1500.0)
+	require.Zero(t, result.shedRPS[assuredTenant])
+	c.SetHandshakeDelay(0)
+	c.run(time.Second, 500, 2000)
+	require.Empty(t, c.run(time.Second, 500, 2000).shedRPS)
+}
