@@ -14,6 +14,8 @@ PROCESS_PACKAGES = $(shell go list ./cmd/... $(addprefix ./test/,faults results 
 SOCKET_PACKAGES = $(shell go list $(addprefix ./internal/,worker/backend gateway tools/bench storage/replication \
 	storage/resultstore worker base/heapmemory gateway/httpserver learner learner/client net/eventloop net/pki net/transport \
 	storage/audit/remote tools/bench/generator worker/backend/httpclient) ./deploy ./benchmarks/machines)
+# These tests of test/faults leave a node a fraction of a core, or compare latencies. They run with no other package.
+EXCLUSIVE_TESTS = ^(TestFloodAboveAFloor|TestShardWithoutTime|TestStarvedGatewayKeeps|TestSlowLearnerDelays)
 SIMULATION_PACKAGE = $(shell go list ./internal/testing/simulation)
 FAST_PACKAGES = $(filter-out $(PROCESS_PACKAGES) $(SOCKET_PACKAGES) $(SIMULATION_PACKAGE),$(shell go list ./...))
 # The packages that share memory between goroutines. The gateway's tests also run guards, workers and a learner.
@@ -35,7 +37,8 @@ test:
 
 test-timed:
 	go test -p $(PACKAGE_PARALLELISM) -timeout 10m $(SOCKET_PACKAGES)
-	go test -p $(PROCESS_PARALLELISM) -timeout 40m $(PROCESS_PACKAGES)
+	go test -p $(PROCESS_PARALLELISM) -timeout 40m -skip '$(EXCLUSIVE_TESTS)' $(PROCESS_PACKAGES)
+	go test -timeout 10m -run '$(EXCLUSIVE_TESTS)' ./test/faults
 
 # experiments/ is a module of its own, so that the product does not depend on its libraries.
 test-experiments:

@@ -10,14 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/floorguard/floorguard/internal/base/wait"
 	"github.com/floorguard/floorguard/internal/cli/config"
 	"github.com/floorguard/floorguard/internal/guard/admin"
-	"github.com/floorguard/floorguard/internal/guard/control"
 )
-
-// maxIDDelay bounds the wait for new IDs after a restore, unless --timeout is set.
-const maxIDDelay = time.Hour
 
 func init() { registerCommand(newApplyCommand) }
 
@@ -48,7 +43,7 @@ capacity is refused. Nothing is deleted without --prune.
 		false,
 		"delete the tenants and contracts that the file omits, and revoke those tenants' keys",
 	)
-	waitsUntilInForce := flags.Bool("wait", false, "return only once the contracts are in force")
+	wait := flags.Bool("wait", false, "return only once the contracts are in force")
 	asJSON := flags.Bool("json", false, "print JSON")
 	setAdminRun(command, admin.DefaultTimeout, func(ctx context.Context, client *admin.Client, _ []string) error {
 		file, err := readTenantsFile(*path, command.InOrStdin())
@@ -57,21 +52,10 @@ capacity is refused. Nothing is deleted without --prune.
 		}
 		request.TenantsFile = *file
 		result, err := client.Apply(ctx, request)
-		if refusal, isDelayed := errors.AsType[*control.IDDelayError](err); isDelayed && !request.DryRun {
-			if !flags.Changed("timeout") {
-				var cancel context.CancelFunc
-				ctx, cancel = context.WithTimeout(command.Context(), min(refusal.Delay, maxIDDelay)+admin.DefaultTimeout)
-				defer cancel()
-			}
-			if err := waitForIDs(ctx, command.ErrOrStderr(), refusal); err != nil {
-				return err
-			}
-			result, err = client.Apply(ctx, request)
-		}
 		if err != nil {
 			return err
 		}
-		if *waitsUntilInForce && !request.DryRun {
+		if *wait && !request.DryRun {
 			if err := client.WaitUntilInForce(ctx, result); err != nil {
 				return err
 			}
@@ -86,18 +70,6 @@ capacity is refused. Nothing is deleted without --prune.
 		return nil
 	})
 	return command
-}
-
-// waitForIDs sleeps for refusal.Delay. It fails at once if the deadline of ctx is earlier.
-func waitForIDs(ctx context.Context, output io.Writer, refusal *control.IDDelayError) error {
-	if deadline, _ := ctx.Deadline(); time.Until(deadline) <= refusal.Delay {
-		return fmt.Errorf("%w, or wait with a --timeout above that", refusal)
-	}
-	fmt.Fprintf(output, "Waiting %s for new IDs after a restore or a move of the data.\n", refusal.Delay)
-	if !wait.Sleep(ctx, refusal.Delay) {
-		return fmt.Errorf("nothing was changed: %w", context.Cause(ctx))
-	}
-	return nil
 }
 
 func readTenantsFile(path string, standardInput io.Reader) (*config.TenantsFile, error) {

@@ -1,4 +1,4 @@
-# Open: just after a restore or a move, a bulk creation of tenants is delayed
+# Open: just after a restore or a move, a bulk creation of tenants is refused
 
 - **Found by** an independent reviewer (a model) of the restore fixes.
 - **Symptom.** `apply` of 400 new tenants fails with "retry in 3m10s", although every shard is up. It succeeds after that time.
@@ -11,6 +11,6 @@
 - **A random block, on paper.** IDs must rise, so each restore could skip at most about 2^26 of them, for 64 restores. Two histories of one backup with 10,000 new tenants each would then overlap once in 3,400 times, and give one tenant another's responses. That is worse than the wait.
 - **No allocation in 32 bits fixes it.** Two histories from one backup have the same inputs except for the clock, so their IDs differ for certain only as a function of it. If each needs N IDs within T seconds,
   restores every T seconds use all IDs after 2^32 T / N seconds: 248 days for the test's 400 in 2 s, and 10 days for 10,000.
-- **Built: `apply` waits.** The refusal carries `Retry-After`, and `apply` sleeps that long and repeats the change once, with a new fencing token. Without `--timeout` it waits for up to an hour.
-  A wait in the guard would have held a request across its timeouts, and a 503 would have made the leader evaluate the file every 25 ms. The rate is unchanged, so the row and the test stay.
-  `TestApplyWaitsForTenantIDsAfterARestore` shows the wait on a restored cluster.
+- **Built and undone: `apply` waits** (`experiments/waiting-apply.patch`). The refusal carried `Retry-After`, and `apply` slept that long and repeated the change with a new fencing token.
+  An independent tester (a model) showed that it then reverted a floor that another `apply` had raised meanwhile (3 of 3), and with `--prune` deleted a new tenant (2 of 2). That is worse than a refusal.
+  With its first token it would instead fail after the wait whenever any change was made meanwhile. The rate would be unchanged either way.

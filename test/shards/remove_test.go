@@ -43,7 +43,7 @@ func (c *cluster) removeGuards(names []string) {
 }
 
 // restoreGuards replaces the data of all members by a backup of the first.
-func (c *cluster) restoreGuards() (adminToken string) {
+func (c *cluster) restoreGuards() {
 	members, backup := c.waitForStatus(isHealthy).Members, c.TempDir()
 	first := c.GetFile().FindNode(members[0].Name)
 	c.runCommand("backup", "--data-dir", first.DataDirectory, "--to", backup)
@@ -58,7 +58,6 @@ func (c *cluster) restoreGuards() (adminToken string) {
 	}
 	token := c.runCommand("token", "recover", "--credentials", first.Argv[slices.Index(first.Argv, "--credentials")+1])
 	c.runCommand("restore", "acknowledge", "--token", token)
-	return token
 }
 
 func TestRemovedShardKeepsItsRecordsWithoutItsGuards(t *testing.T) {

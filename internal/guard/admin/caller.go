@@ -12,7 +12,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/floorguard/floorguard/internal/guard/control"
 	"github.com/floorguard/floorguard/internal/net/pki"
 )
 
@@ -84,10 +83,6 @@ func (c caller) send(ctx context.Context, baseURL, token string, call apiCall) e
 	if response.StatusCode != http.StatusOK {
 		failure := &Error{StatusCode: response.StatusCode, Message: baseURL + call.path + ": " + response.Status}
 		_ = json.Unmarshal(body, &errorBody{failure}) // Any other body keeps the default message.
-		if seconds, err := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 32); err == nil &&
-			response.StatusCode == http.StatusUnprocessableEntity {
-			return &control.IDDelayError{Delay: time.Duration(seconds) * time.Second, Cause: failure}
-		}
 		return failure
 	}
 	if call.result == nil {

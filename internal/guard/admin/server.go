@@ -205,9 +205,6 @@ func writeResponse(writer http.ResponseWriter, result any, err error) {
 	writer.Header().Set("Content-Type", "application/json")
 	if err != nil {
 		failure := &Error{getStatusCode(err), err.Error()}
-		if refusal, isDelayed := errors.AsType[*control.IDDelayError](err); isDelayed {
-			writer.Header().Set("Retry-After", fmt.Sprint(int64(refusal.Delay/time.Second)))
-		}
 		writer.WriteHeader(failure.StatusCode)
 		result = errorBody{failure}
 	} else if result == nil {

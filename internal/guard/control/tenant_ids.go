@@ -38,15 +38,6 @@ func (l *Leader) getEarliestResumeTime(change *catalog.Change) protocol.Time {
 	return min(change.Time, cmp.Or(l.WallTime, change.Time))
 }
 
-// IDDelayError refuses a change whose new IDs become available after Delay. Nothing was changed.
-type IDDelayError struct {
-	Delay time.Duration
-	Cause error
-}
-
-func (e *IDDelayError) Error() string { return e.Cause.Error() }
-func (e *IDDelayError) Unwrap() error { return e.Cause }
-
 // checkIDLead fails if a history that resumes at now could assign id again.
 func checkIDLead[ID ~uint32](current *catalog.Catalog, now protocol.Time, id ID) error {
 	switch delay := time.Duration(int64(id)+1-int64(getFirstID(now))) * idInterval; {
@@ -55,10 +46,9 @@ func checkIDLead[ID ~uint32](current *catalog.Catalog, now protocol.Time, id ID)
 	case delay <= ShardReportTimeout:
 		return ErrDeferred
 	default:
-		delay = delay.Round(time.Second)
-		return &IDDelayError{delay, fmt.Errorf("after a restore or a move of the data, only 2 tenant IDs and 2 model IDs "+
-			"become available each second from %s; create fewer, or retry in %s",
-			current.Restore.ResumedAt.UTC().Format(time.RFC3339), delay)}
+		return fmt.Errorf("after a restore or a move of the data, only 2 tenant IDs and 2 model IDs become available "+
+			"each second from %s; create fewer, or retry in %s",
+			current.Restore.ResumedAt.UTC().Format(time.RFC3339), delay.Round(time.Second))
 	}
 }
 
