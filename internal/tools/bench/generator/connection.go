@@ -36,9 +36,11 @@ type pool struct {
 	isLoopback bool
 	// tlsConfig is nil for plaintext.
 	tlsConfig *tls.Config
+	// usesNullKeys selects nullKeyClient.
+	usesNullKeys bool
 }
 
-func newPool(gatewayURL string, tlsConfig *tls.Config) (*pool, error) {
+func newPool(gatewayURL string, tlsConfig *tls.Config, isOwnCluster bool) (*pool, error) {
 	parsed, err := url.Parse(gatewayURL)
 	if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" {
 		return nil, fmt.Errorf("gateway URL %q must have the form http://HOST:PORT or https://HOST:PORT", gatewayURL)
@@ -59,6 +61,7 @@ func newPool(gatewayURL string, tlsConfig *tls.Config) (*pool, error) {
 	if parsed.Scheme == "https" {
 		p.tlsConfig = tlsConfig.Clone()
 		p.tlsConfig.ServerName = parsed.Hostname()
+		p.usesNullKeys = isOwnCluster && p.isLoopback
 	}
 	return p, nil
 }
@@ -146,7 +149,7 @@ func (g *generator) connect(p *pool) (*connection, history.Failure) {
 	c := &connection{descriptor: descriptor, pool: p}
 	g.connections[descriptor] = c
 	if p.tlsConfig != nil {
-		c.tls = startTLS(p.tlsConfig)
+		c.tls = startTLS(p)
 	}
 	if g.config.Scenario.Client.Protocol == scenario.ProtocolHTTP2 {
 		g.startSession(c)

@@ -23,7 +23,7 @@ func TestIdleConnectionYieldsItsDescriptor(t *testing.T) {
 	require.NoError(t, err)
 	defer func() { assert.NoError(t, g.poller.close()) }()
 	for range 2 {
-		p, err := newPool("http://"+server.Listener.Addr().String(), nil)
+		p, err := newPool("http://"+server.Listener.Addr().String(), nil, false)
 		require.NoError(t, err)
 		g.pools = append(g.pools, p)
 	}

@@ -114,7 +114,7 @@ type generator struct {
 	output, body []byte
 	lookupWait   string
 	input        [64 << 10]byte
-	plaintext    [16 << 10]byte
+	plaintext    [maxRecordBytes]byte
 	// fatalErr ends the run.
 	fatalErr error
 }
@@ -140,7 +140,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	for _, gatewayURL := range config.GatewayURLs {
-		p, err := newPool(gatewayURL, tlsConfig)
+		p, err := newPool(gatewayURL, tlsConfig, client.TLS) // client.tls excludes --cluster.
 		if err != nil {
 			return err
 		}

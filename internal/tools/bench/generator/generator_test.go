@@ -91,7 +91,7 @@ func startGateway(t *testing.T, handler http.Handler) string {
 }
 
 // tlsSuffix follows the protocol in the name of a subtest of TestLoad whose gateways use TLS.
-const tlsSuffix = "+tls"
+const tlsSuffix, nullKeySuffix = "+tls", "+tls+null-keys"
 
 // getAuthorityPEM returns the certificate that every httptest server has.
 var getAuthorityPEM = sync.OnceValue(func() []byte {
@@ -124,7 +124,8 @@ func runLoad(
 	directory := t.TempDir()
 	require.NoError(t, Run(t.Context(), Config{
 		Scenario: &scenario.Scenario{Groups: []scenario.Group{group}, Phases: []scenario.Phase{{Duration: time.Second}},
-			Client: scenario.Client{Protocol: getProtocol(t), Connections: 1, Timeout: timeout, Drain: time.Minute}},
+			Client: scenario.Client{Protocol: getProtocol(t), Connections: 1, Timeout: timeout, Drain: time.Minute,
+				TLS: strings.Contains(t.Name(), nullKeySuffix)}},
 		Run:            run,
 		GatewayURLs:    gatewayURLs,
 		APIKeys:        []string{"first", "second"},
@@ -143,11 +144,14 @@ func runLoad(
 
 // getProtocol returns the protocol of a subtest of TestLoad.
 func getProtocol(t *testing.T) scenario.Protocol {
-	return scenario.Protocol(strings.TrimSuffix(strings.Split(t.Name(), "/")[1], tlsSuffix))
+	protocol, _, _ := strings.Cut(strings.Split(t.Name(), "/")[1], tlsSuffix)
+	return scenario.Protocol(protocol)
 }
 
 func TestLoad(t *testing.T) {
-	for _, name := range []string{"http1", "http2", "http1" + tlsSuffix, "http2" + tlsSuffix} {
+	for _, name := range []string{
+		"http1", "http2", "http1" + tlsSuffix, "http2" + tlsSuffix, "http1" + nullKeySuffix, "http2" + nullKeySuffix,
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			t.Run("EveryBehaviorFollowsItsTicketToTheOutcome", testEveryBehaviorFollowsItsTicketToTheOutcome)

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"io"
 	"iter"
 	"net"
 
@@ -26,10 +27,16 @@ func newTLSConfig(config *Config) (*tls.Config, error) {
 	return &tls.Config{RootCAs: roots, NextProtos: []string{protocol}, MinVersion: tls.VersionTLS12}, nil
 }
 
+// tlsClient is a *tls.Conn or a *nullKeyClient.
+type tlsClient interface {
+	io.ReadWriter
+	Handshake() error
+}
+
 // tlsLayer runs a TLS client between two buffers, for which it is the net.Conn.
 type tlsLayer struct {
 	net.Conn // nil: crypto/tls calls only Read and Write
-	client   *tls.Conn
+	client   tlsClient
 	// input and output are ciphertext.
 	input, output []byte
 	// A handshake cannot resume after eventloop.ErrWouldBlock, so it is a coroutine that yields when input is empty.
@@ -41,9 +48,13 @@ type tlsLayer struct {
 }
 
 // startTLS returns a layer whose output is the ClientHello.
-func startTLS(config *tls.Config) *tlsLayer {
+func startTLS(p *pool) *tlsLayer {
 	layer := new(tlsLayer)
-	layer.client = tls.Client(layer, config)
+	if p.usesNullKeys {
+		layer.client = &nullKeyClient{layer: layer, protocol: p.tlsConfig.NextProtos[0]}
+	} else {
+		layer.client = tls.Client(layer, p.tlsConfig)
+	}
 	layer.resumeHandshake, layer.stopHandshake = iter.Pull(func(yield func(struct{}) bool) {
 		layer.yield = yield
 		layer.isEstablished = layer.client.Handshake() == nil // The client's next Read returns the error.
@@ -53,9 +64,12 @@ func startTLS(config *tls.Config) *tlsLayer {
 	return layer
 }
 
+// waitForInput reports false unless a handshake is running.
+func (l *tlsLayer) waitForInput() bool { return l.yield != nil && l.yield(struct{}{}) }
+
 func (l *tlsLayer) Read(buffer []byte) (int, error) {
 	for len(l.input) == 0 {
-		if l.yield == nil || !l.yield(struct{}{}) {
+		if !l.waitForInput() {
 			return 0, eventloop.ErrWouldBlock
 		}
 	}
