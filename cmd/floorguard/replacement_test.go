@@ -196,7 +196,6 @@ func TestGatewayRestartsAfterItsConfiguredGuardsAreReplaced(t *testing.T) {
 }
 
 func TestRunningNodesKeepDiscoveredGuardsThroughRestores(t *testing.T) {
-	t.Parallel()
 	c, apiKey := startDeployedCluster(t)
 	for number := 4; number <= 6; number++ {
 		c.requireSuccess("cert", "issue", "--role", "guard", "--name", fmt.Sprint("guard-", number))

@@ -254,7 +254,6 @@ func TestRestoreStartsAnEpoch(t *testing.T) {
 
 // TestRestoreWithoutGatewaySuspendsKeys restores a backup whose later revocations no running node has seen.
 func TestRestoreWithoutGatewaySuspendsKeys(t *testing.T) {
-	t.Parallel()
 	c, guards := startRestorableDev(t, 1)
 	gateways, backup := c.file.ListNodes(pki.RoleGateway), t.TempDir()
 	c.requireSuccess("cert", "issue", "--role", "guard", "--name", "guard-9")
@@ -316,7 +315,6 @@ func (c *testCluster) recoverToken(guard clusterfile.Node) string {
 
 // TestNoLossIsNoRestore restores a minority, and then moves every directory.
 func TestNoLossIsNoRestore(t *testing.T) {
-	t.Parallel()
 	c, guards := startRestorableDev(t, 3)
 	key, backup, archive := c.file.APIKeys["acme"], t.TempDir(), t.TempDir()
 	c.completeRequests(key, "first", 200)
