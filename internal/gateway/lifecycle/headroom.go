@@ -125,7 +125,7 @@ func (c *headroomController) recordHostPressure(pressure protocol.Pressure) {
 // recordWait takes the time for which a request's head has waited.
 func (c *headroomController) recordWait(wait time.Duration, mayBeInFloor bool) {
 	c.updateWorkLimit()
-	pressure := waitsPerTargetDelay * float64(wait) / float64(c.targetDelay)
+	pressure := c.convertToPressure(wait)
 	c.allWaits.addWait(pressure)
 	if mayBeInFloor {
 		c.contractWaits.addWait(pressure)
@@ -135,8 +135,11 @@ func (c *headroomController) recordWait(wait time.Duration, mayBeInFloor bool) {
 // getContractPressure includes the requests that wait for their connections' handshakes. Those yield to open
 // connections, so best-effort requests would otherwise take both their time and the client's idle connections.
 func (c *headroomController) getContractPressure() float64 {
-	handshakePressure := waitsPerTargetDelay * float64(c.handshakeDelay) / float64(c.targetDelay)
-	return max(c.contractWaits.getPressure(c.now), min(handshakePressure, maxWaitPressure))
+	return max(c.contractWaits.getPressure(c.now), min(c.convertToPressure(c.handshakeDelay), maxWaitPressure))
+}
+
+func (c *headroomController) convertToPressure(wait time.Duration) float64 {
+	return waitsPerTargetDelay * float64(wait) / float64(c.targetDelay)
 }
 
 // updateWorkLimit integrates the pressure, which is 1 at the target. From 2 on, the limit falls as fast as the work
@@ -214,6 +217,10 @@ func (c *headroomController) getSharedPressure() protocol.Pressure {
 // take counts a best-effort request with byteCount bytes of body, or reports false if it must be shed.
 func (c *headroomController) take(tenant protocol.TenantID, byteCount int) bool {
 	c.updateWorkLimit()
+	// The limit needs standingTime to fall, and each request that holds a connection meanwhile costs another handshake.
+	if c.convertToPressure(c.handshakeDelay) > 1 {
+		return false
+	}
 	cost := 1 + float64(byteCount)/bytesPerWorkUnit
 	if c.limit != 0 {
 		own := c.workByTenant[tenant]

@@ -185,10 +185,11 @@ func TestWaitingHandshakesShedBestEffortRequestsUntilTheyEnd(t *testing.T) {
 	c := newCoreModel(t)
 	require.Empty(t, c.run(time.Second, 500, 2000).shedRPS)
 	c.SetHandshakeDelay(100 * time.Millisecond)
-	c.run(500*time.Millisecond, 500, 2000)
+	c.config.MeasureContention = func() bool { return true }
 	result := c.run(500*time.Millisecond, 500, 2000)
-	require.Greater(t, result.shedRPS[bestEffortTenant], 1500.0)
+	require.Zero(t, result.servedRPS[bestEffortTenant])
 	require.Zero(t, result.shedRPS[assuredTenant])
+	require.Greater(t, c.getLastBatch().Pressure, protocol.Pressure(protocol.PressureScale))
 	c.SetHandshakeDelay(0)
 	c.run(time.Second, 500, 2000)
 	require.Empty(t, c.run(time.Second, 500, 2000).shedRPS)
