@@ -23,8 +23,8 @@ type environment struct {
 	nextTick time.Duration
 	// lastPause is the latest time for which this process did not run for at least minRecordedPause.
 	lastPause timeSpan
-	// outputDelay is the last argument of Machine.SetOutputDelay.
-	outputDelay time.Duration
+	// outputDelay and handshakeDelay are the last arguments of Machine.SetOutputDelay and Machine.SetHandshakeDelay.
+	outputDelay, handshakeDelay time.Duration
 	// isStopping is set by Machine.Stop, and refusesRequests also by Machine.RefuseRequests.
 	isStopping, refusesRequests bool
 

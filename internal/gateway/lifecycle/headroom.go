@@ -89,8 +89,6 @@ type headroomController struct {
 	// contractWaits has the requests that may be in-floor, and allWaits every request.
 	contractWaits, allWaits waitMeter
 	work, usualWork         decayingSum
-	// handshakeDelay is the last argument of Machine.SetHandshakeDelay.
-	handshakeDelay time.Duration
 	// pressureTime is the time for which this gateway's own pressure has exceeded 1, without its stalls.
 	pressureTime, standingUntil time.Duration
 	// limit is 0 while there is none. workByTenant is kept only under a limit.

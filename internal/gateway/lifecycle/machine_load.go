@@ -65,4 +65,4 @@ func (m *Machine) SetFlushInterval(interval time.Duration) { m.config.FlushInter
 func (m *Machine) SetOutputDelay(delay time.Duration) { m.outputDelay = delay }
 
 // SetHandshakeDelay takes the time for which the TLS handshakes of contracts' clients wait for this process.
-func (m *Machine) SetHandshakeDelay(delay time.Duration) { m.admission.headroom.handshakeDelay = delay }
+func (m *Machine) SetHandshakeDelay(delay time.Duration) { m.handshakeDelay = delay }
