@@ -75,8 +75,9 @@ func (m *machine) issueTenantAPICertificate() error {
 		pki.Identity{Role: pki.RoleGateway, Name: tenantAPIDirectory}, pki.DefaultValidity, m.listGatewayHosts()...)
 }
 
-// collectRecords downloads every machine's records, and lets it exit. Guards serve each other's audit reads, so
-// they stay to the end. Unless isDrained, all do: an exit would resolve tickets that the checker must find open.
+// collectRecords downloads every machine's records, and lets it exit. Guards serve each other's audit reads, and
+// gateways' machines serve their hop samples, so both stay to the end. Unless isDrained, all do: an exit would
+// resolve tickets that the checker must find open.
 func (m *machine) collectRecords(ctx context.Context, isDrained bool) error {
 	hosts := m.listHosts()
 	var downloads sync.WaitGroup
@@ -86,7 +87,7 @@ func (m *machine) collectRecords(ctx context.Context, isDrained bool) error {
 		group.Go(func() error {
 			err := m.downloadDirectory(ctx, host, recordsDirectory, runDirectory)
 			downloads.Done()
-			if !isDrained || slices.Contains(m.guardHosts, host) {
+			if !isDrained || slices.Contains(m.guardHosts, host) || slices.Contains(m.gatewayHosts, host) {
 				downloads.Wait()
 			}
 			return errors.Join(err, m.releaseHost(host))
