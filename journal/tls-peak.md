@@ -1,0 +1,78 @@
+# The peak with TLS
+
+The main job is `corvane.yaml --tls`: HTTP/1.1 clients that dial whenever they have no idle connection, and keep the request on that connection. All figures are measured unless stated.
+[where-the-time-goes.md](where-the-time-goes.md#with-tls-on-one-machine) has the table.
+
+## The roofline of a stall
+
+From `perf`, scaled by X25519's 35 µs, which was assumed:
+
+| A new connection costs | µs | Of which |
+|---|---|---|
+| The gateway | 450 | X25519 twice 75, ML-KEM 65, the signature 45, the key schedule and messages 110, system calls and accept 70, stacks and garbage 85 |
+| A `crypto/tls` client | 750 | Key generation 220, the key exchange 110, two signature checks 130, `connect` and other system calls 130 |
+| Both, in requests | 9 | A request costs 135 µs on all roles |
+
+A stall of S seconds opens up to 180,000 × S connections, less those that are idle. At 1.2 ms each, **100 ms of stall cost 22 core-seconds**, and the machine has 4 to 7 spare cores. Each request on such a connection is late.
+P7 allows about 7,600 late requests in the whole run, and 2,200 for the largest tenant.
+
+The loop has a gain above 1: each ms of latency needs 180 more connections, which take 7 ms of all 32 cores. It is stable only while cores are idle, or while shedding frees both time and connections.
+
+A step needs no stall. With a rate λ, a latency T, N connections and H handshakes a second, about (λT - N)² / (2TH) requests dial before the pool suffices. The busiest gateway steps from 7,000 to 14,000 requests a second on one thread.
+With T = 80 ms it lacks 500 connections, and its spare 30% of a core give H = 670. That is 2,300 dials (computed); runs had 1,600 to 3,600 waiting at once. **That gateway alone uses the largest tenant's allowance.**
+
+## The gateway
+
+Samples of a gateway's connection counts showed two faults.
+
+1. **The pool did not grow.** Established connections went from 759 to 962 in 2.2 s, while the waiting handshakes went from 2,148 to 12,921. A client's Finished message, and then its first request, waited in the loop's
+   queue behind the ClientHellos of all newer connections, at 4 or 8 sockets a round. Each waiting handshake also had a goroutine, whose stacks took 6% of the gateway in garbage collections.
+   Now a handshake's input is always read, its first request has its priority, and its goroutine starts with its first turn.
+2. **Best-effort requests went before the handshakes of contracts.** Open connections go first, and the headroom controller did not see the wait for a turn. So they took both the time and the client's idle connections.
+   That wait is now a pressure, and above its target all best-effort requests are shed at once. The controller alone needs 100 ms, which is the whole stall.
+
+| Change | Setup | Before | After |
+|---|---|---|---|
+| 1 | A quarter of the peak on 12 busy cores, two threads for the busiest gateway: on time at the step | 98.2, 91.8, 91.6% | 99.4, 91.3, 91.3% |
+| 2, as a pressure only | Full size, null keys, at most 2% steal: late requests at the step | 13,126 | 11,808 |
+| 2, at once | The same | 13,126 | 6,097, 14,529, 6,957, 8,341 |
+
+**The first change's own gain is not shown.** Its samples no longer have the stalled growth, but those runs lacked CPU time in any case. The second probably halves the late requests; it has one run to compare with.
+
+**Cost:** a gateway admits no best-effort request until it has worked off its contracts' handshakes. After 3 s with a tenth of its core, that took 15 s, while new in-floor requests were on time again at once (99.7% in the first 2 s).
+A tenant with a contract can cause this by opening connections faster than the gateway signs, as it can by a flood of requests.
+
+## The generators' part
+
+The generators spent more on a handshake than the gateway, on the same cores. They lagged, read responses late, and so dialed more. Their higher priority then left a gateway on their core a tenth of it.
+
+`nullKeyClient` removes their key computations, and leaves the gateway's unchanged. It is for the loopback cluster that `bench` starts; any other run uses `crypto/tls`. It costs 240 lines of TLS that no library offers, since it has no secrecy.
+
+Each cell is one run of 8 s at the peak and 8 s with a leader's kill, on an idle 32-vCPU guest with at most 5% steal. Both changes of the gateway are in. Runs of one series were alternated.
+
+| Generators | Busiest gateways | On time at the step; with the kill, % | Missed floors | Generators' lag, p99 | Connections |
+|---|---|---|---|---|---|
+| `crypto/tls` | One thread | 94.0; 91.4 and 93.2; 93.3 | 0, 0 | 3.0 s | 130,000, 121,000 |
+| **Null keys** | **One thread** | 99.1; 99.97 and 98.0; 99.1 and 99.0; 99.99 and 98.8; 99.997 | 0 in all | 12 to 29 ms | 34,000 to 45,000 |
+| Null keys | One thread, a core reserved | 99.2; 99.97 | 0 | 15 ms | 37,000 |
+| Null keys | That at nice 0 | 99.0; 99.91 | 0 | 21 ms | 41,000 |
+| Null keys | Two threads on two shared cores | 98.5; 99.96 and 98.7; 99.998 | 0, 0 | 15 ms | 37,000, 34,000 |
+| Null keys | Two threads at nice 0, 0.6 cores reserved for each | 88.3; 85.4 and 82.2; 80.5 | 191, 0 | 5.8 s | 218,000, 225,000 |
+| Keys generated in advance | The same | 90.1; 92.7 and 89.8; 91.6 | 177, 152 | 10 s | 156,000, 159,000 |
+
+**With 9 to 17% steal, three runs with null keys and one thread collapsed:** 62 to 79% on time, and 208 to 362 missed floors. At 26 to 31%, one had 38% and 597.
+
+## What lost
+
+| Design | Result |
+|---|---|
+| Threads for each gateway by the manual's sizing, unpinned (`experiments/gateway-threads-by-load.patch`, with the pinning) | 405 to 806 missed floors in six runs. This kernel packs threads onto few cores: two threads ran for 0.9 cores and waited for 1.1, beside 2.4 idle ones |
+| Those threads pinned | See the table. They still wait as long as they run, and reserving cores starves the other gateways. Best-effort completions fell to 10,000 to 20,000 a second |
+| ClientHellos generated in advance, and each chain verified once (`prepared-client-hellos.patch`) | The stock lasts for 0.2 s of dials. No run gained |
+| The generator's handshakes after its responses (`deferred-client-handshakes.patch`) | **Wrong guess** that this keeps the lag low. Dials then starve the handshakes that would end them: twelve runs of twelve collapsed, with 110,000 to 206,000 connections |
+
+Not built:
+
+- **X25519 alone while handshakes wait** would save a seventh of one. A flood could then remove the post-quantum key exchange from other tenants' connections.
+- **Closing handshakes that have waited for long,** so that their clients retry on an idle connection at a ninth of the cost. It refuses in-floor requests, which P1 forbids.
+- **A cheaper request.** The busiest gateway's profile is flat: 45% is the kernel, and no function of ours has 3%. The check of the client's socket before each response is 4.4%, and bills depend on it.
