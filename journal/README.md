@@ -61,6 +61,7 @@ One file for each design decision: the problem, the options with their figures, 
 - [One credit for overload, and weights for load balancers](credit-and-weights.md)
 - [Shedding on standing queues, not on ordinary delay](standing-queues.md)
 - [Overloads that sustained themselves](congestion-collapse.md)
+- [The peak with TLS](tls-peak.md)
 - [Floors that a gateway missed](floors-at-the-gateway.md)
 - [Assured streams first, on links and at the gateway](stream-priority.md)
 - [A gateway whose machine is the bottleneck](packet-loss.md)

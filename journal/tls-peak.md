@@ -9,8 +9,8 @@ From `perf`, scaled by X25519's 35 µs, which was assumed:
 
 | A new connection costs | µs | Of which |
 |---|---|---|
-| The gateway | 450 | X25519 twice 75, ML-KEM 65, the signature 45, the key schedule and messages 110, system calls and accept 70, stacks and garbage 85 |
-| A `crypto/tls` client | 750 | Key generation 220, the key exchange 110, two signature checks 130, `connect` and other system calls 130 |
+| The gateway | 450 | X25519 twice 70, ML-KEM 60, the signature 40, the key schedule and messages 130, system calls and accept 65, stacks and garbage 85 |
+| A `crypto/tls` client | 750 | Key generation 210, the key exchange 90, two signature checks 130, `connect` and other system calls 130 |
 | Both, in requests | 9 | A request costs 135 µs on all roles |
 
 A stall of S seconds opens up to 180,000 × S connections, less those that are idle. At 1.2 ms each, **100 ms of stall cost 22 core-seconds**, and the machine has 4 to 7 spare cores. Each request on such a connection is late.
@@ -60,7 +60,7 @@ Each cell is one run of 8 s at the peak and 8 s with a leader's kill, on an idle
 | Null keys | Two threads at nice 0, 0.6 cores reserved for each | 88.3; 85.4 and 82.2; 80.5 | 191, 0 | 5.8 s | 218,000, 225,000 |
 | Keys generated in advance | The same | 90.1; 92.7 and 89.8; 91.6 | 177, 152 | 10 s | 156,000, 159,000 |
 
-**With 9 to 17% steal, three runs with null keys and one thread collapsed:** 62 to 79% on time, and 208 to 362 missed floors. At 26 to 31%, one had 38% and 597.
+**With 9 to 17% steal, three runs with null keys and one thread collapsed,** with and without the second change: 62 to 79% on time, and 208 to 362 missed floors. At 26 to 31%, one had 38% and 597.
 
 ## What lost
 
