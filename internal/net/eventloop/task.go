@@ -44,6 +44,8 @@ func (t *Task) BeginTurnWithin(timeout time.Duration) bool {
 		t.BeginTurn()
 		return true
 	}
+	start, earlierWaitTime := time.Now(), t.waitTime
+	defer func() { t.waitTime = earlierWaitTime + time.Since(start) }() // It includes the whole timeout.
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	return t.BeginTurnContext(ctx) == nil
