@@ -44,10 +44,7 @@ type peer struct {
 	stealPercent     atomic.Uint32 // likewise
 	decisionCapacity atomic.Uint64 // likewise
 	processCapacity  atomic.Uint64 // likewise
-	pingSentAt       atomic.Int64  // likewise
-	// lastRaftConn is the accepted connection that has last begun to deliver its Raft messages.
-	lastRaftConn atomic.Pointer[transport.Conn]
-	disconnect   context.CancelFunc
+	disconnect       context.CancelFunc
 }
 
 // peerSet keeps links to the current members.
@@ -88,9 +85,9 @@ func (s *peerSet) getCatalogTime(id protocol.MemberID) protocol.Time {
 	return 0
 }
 
-// getWorkRate implements routing.LeadershipState.GetWorkRate.
+// getWorkRate returns a peer's speed, from its last pong, or 0.
 func (s *peerSet) getWorkRate(id protocol.MemberID) uint64 {
-	if peer := s.get(id); peer != nil && peer.pingSentAt.Load() >= s.node.speed.stallingSince.Load() {
+	if peer := s.get(id); peer != nil {
 		return peer.workRate.Load()
 	}
 	return 0
@@ -166,38 +163,17 @@ func (s *peerSet) serveLink(to *peer, link *link, conn *transport.Conn) {
 		to.processCapacity.Store(pong.ProcessCapacity)
 		to.workRate.Store(pong.WorkRate)
 		to.stealPercent.Store(uint32(pong.StealPercent))
-		if link == &to.raft && pong.Sent != 0 {
-			to.pingSentAt.Store(int64(pong.Sent))
-			if node.speed.stallingSince.Load() != 0 {
-				notifyChannel(node.superviseNow)
-			}
-		}
 		node.router.RecordLeaders(slices.DeleteFunc(pong.Leaders, func(leader protocol.Leader) bool {
 			return !node.GetCatalog().HasGroup(leader.Group, leader.CreationEpoch) // The next pong repeats it.
 		})...)
 		node.time.observe(&pong, node.router.GetClockSource())
 	}
 	link.HandleClose()
-	if link == &to.raft {
-		s.reportDisconnect(to.member.ID)
-	}
-}
-
-// reportDisconnect tells the local replicas that a connection for Raft messages has ended, in either direction.
-func (s *peerSet) reportDisconnect(id protocol.MemberID) {
-	for _, number := range s.node.listGroups() {
-		if group := s.node.GetGroup(number); group != nil && s.node.ctx.Err() == nil {
-			group.ReportDisconnect(id)
-		}
-	}
-}
-
-// requestPongs pings every peer between two rounds of run. No link counts these pings as unanswered.
-func (s *peerSet) requestPongs(now time.Duration) {
-	for _, peer := range *s.peers.Load() {
-		if conn := getWritableConn(&peer.raft); conn != nil {
-			conn.Enqueue(protocol.FramePing, &protocol.Ping{Sent: now})
-			conn.Flush()
+	if link == &to.raft && node.ctx.Err() == nil {
+		for _, number := range node.listGroups() {
+			if group := node.GetGroup(number); group != nil {
+				group.ReportDisconnect(to.member.ID)
+			}
 		}
 	}
 }

@@ -74,22 +74,10 @@ func (r *router) serveConn(conn *transport.Conn) {
 		})
 		return
 	}
-	var sender *peer // nil until the connection has delivered a member's Raft message
 	for {
 		frame, payload, err := conn.Read()
 		if err != nil || handle(frame, payload) != nil {
-			break
+			return
 		}
-		id := protocol.MemberID(conn.PeerIncarnation)
-		if frame == protocol.FrameRaft && sender == nil && r.IsMember(id, conn.Peer.Name) {
-			if sender = r.node.peers.get(id); sender != nil {
-				sender.lastRaftConn.Store(conn)
-			}
-		}
-	}
-	// A crashed leader's sockets close one by one, and messages that are read after the end of the outgoing link
-	// restore the trust in it. The end of this connection follows all of them.
-	if sender != nil && sender.lastRaftConn.CompareAndSwap(conn, nil) {
-		r.node.peers.reportDisconnect(sender.member.ID)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/base/cputime"
@@ -19,8 +18,6 @@ const speedWorkBytes = 8 << 10
 type speedMonitor struct {
 	mutex sync.Mutex
 	meter routing.SpeedMeter
-	// stallingSince is the monotonic time since which routing.Speed.IsStalling holds, or 0.
-	stallingSince atomic.Int64
 }
 
 func (m *speedMonitor) useMeter(use func(*routing.SpeedMeter)) {
@@ -43,30 +40,9 @@ func (n *Node) measureSpeed() {
 				workTime := time.Since(start) - slept
 				copy(input, digest[:])
 				ownTime := (cputime.Get() - startCPUTime) / coreCount
-				n.addSpeedSample(slept, workTime, ownTime)
+				n.speed.useMeter(func(meter *routing.SpeedMeter) { meter.AddSample(slept, workTime, ownTime) })
 			}
 		}
-		n.speed.stallingSince.Store(0)
-	}
-}
-
-// addSpeedSample publishes a pause at once. While the process is stalling, each pause also asks for the peers' rates,
-// whose arrival starts a review of the leaderships.
-func (n *Node) addSpeedSample(slept, workTime, ownTime time.Duration) {
-	now, needsPeerRates := n.time.getMonotonic(), false
-	n.speed.useMeter(func(meter *routing.SpeedMeter) {
-		isPause := meter.AddSample(slept, workTime, ownTime)
-		if isPause {
-			n.router.WorkRate.Store(meter.GetReportedRate(now))
-		}
-		if meter.GetSpeed().IsStalling {
-			needsPeerRates = n.speed.stallingSince.CompareAndSwap(0, int64(now)) || isPause
-		} else {
-			n.speed.stallingSince.Store(0)
-		}
-	})
-	if needsPeerRates {
-		n.peers.requestPongs(now)
 	}
 }
 

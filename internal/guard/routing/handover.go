@@ -45,8 +45,8 @@ const (
 	// Overload takes a leader's processor before a follower's, and would follow the leadership. A voter must then stay
 	// faster for overloadedSlowTime, in which the credit removes the load.
 	overloadedSlowTime = 3 * time.Second
-	// A leader is starved if it is stalling, or loses minStarvedShare of its time at a round trip of twice slowRoundTrip.
-	// Requests are then late whatever the credit does, so it neither waits nor needs more than saturatedRatio.
+	// A leader is starved if it loses minStarvedShare of its time, and its round trip is twice slowRoundTrip. Requests
+	// are then late whatever the credit does, so it neither waits nor needs more than saturatedRatio.
 	minStarvedShare = 1 - 1/saturatedRatio
 	// stealSettleTime is how long a guard must have led before its steal is that of a leader.
 	stealSettleTime = 3 * time.Second
@@ -97,8 +97,7 @@ type LeadershipState struct {
 	IsOverloaded bool
 	// IsAwaitingGateways is shard.Leader.IsAwaitingGateways.
 	IsAwaitingGateways bool
-	// GetWorkRate returns a peer's Speed.WorkRate, from its last pong, or 0. While Speed.IsStalling, only a pong to a
-	// ping from that time counts, because the peer may have paused too.
+	// GetWorkRate returns a peer's Speed.WorkRate, from its last pong, or 0.
 	GetWorkRate func(peer protocol.MemberID) uint64
 	// GetStealPercent returns a peer's Speed.StealPercent likewise.
 	GetStealPercent func(peer protocol.MemberID) int
@@ -178,7 +177,7 @@ func (s *LeadershipState) losesControlLink(successor protocol.MemberID) bool {
 }
 
 func (s *LeadershipState) isStarved() bool {
-	return s.Speed.IsStalling || s.Speed.LostShare > minStarvedShare && s.RoundTrip > 2*slowRoundTrip
+	return s.Speed.LostShare > minStarvedShare && s.RoundTrip > 2*slowRoundTrip
 }
 
 func (s *LeadershipState) getStealAdvantage(peer protocol.MemberID) int {

@@ -136,47 +136,8 @@ func TestRepeatedPausesCauseAHandoverAndOneDoesNot(t *testing.T) {
 		assert.Zero(t, runAndPause(time.Second, paused))
 	}
 	assert.Zero(t, runAndPause(time.Second, 60*time.Millisecond))
+	assert.Zero(t, runAndPause(20*time.Millisecond, 60*time.Millisecond))
 	assert.EqualValues(t, 1, runAndPause(20*time.Millisecond, 60*time.Millisecond))
-}
-
-// newIdleMeter returns a meter that has lost no time, with a work rate of 100,000.
-func newIdleMeter() *SpeedMeter {
-	meter := new(SpeedMeter)
-	for range 2 * speedPeriod / SpeedSampleInterval {
-		meter.AddSample(SpeedSampleInterval, 10*time.Microsecond, 0)
-	}
-	return meter
-}
-
-func TestStallingLeaderHandsOverWithinTheStallPeriod(t *testing.T) {
-	const slept = 25 * time.Millisecond
-	for name, test := range map[string]struct {
-		slept, ownTime, peerSlept time.Duration
-		expected                  protocol.MemberID
-	}{
-		"pauses alone":             {slept: slept, peerSlept: SpeedSampleInterval, expected: 1},
-		"peers pause too":          {slept: slept, peerSlept: slept},
-		"peers pause a bit less":   {slept: slept, peerSlept: 17 * time.Millisecond},
-		"waits for cores":          {slept: 15 * time.Millisecond, peerSlept: SpeedSampleInterval},
-		"late behind its own load": {slept: slept, ownTime: slept * 3 / 4, peerSlept: SpeedSampleInterval},
-	} {
-		var policy HandoverPolicy
-		var successor protocol.MemberID
-		meter, peerMeter := newIdleMeter(), newIdleMeter()
-		state := newLeadershipState(3, []uint64{0, 0, 0})
-		state.IsOverloaded = true
-		state.GetWorkRate = func(protocol.MemberID) uint64 { return peerMeter.GetReportedRate(state.Monotonic) }
-		var peerElapsed time.Duration
-		for elapsed := test.slept; elapsed <= stallPeriod && successor == 0; elapsed += test.slept {
-			meter.AddSample(test.slept, 10*time.Microsecond, test.ownTime)
-			for ; peerElapsed < elapsed; peerElapsed += test.peerSlept {
-				peerMeter.AddSample(test.peerSlept, 10*time.Microsecond, 0)
-			}
-			state.Monotonic, state.Speed = state.Monotonic+test.slept, meter.GetSpeed()
-			successor, _ = policy.ChooseSuccessor(state)
-		}
-		assert.Equal(t, test.expected, successor, name)
-	}
 }
 
 func TestGuardThatWasSlowAsLeaderReportsThatSpeedLongerEachTime(t *testing.T) {

@@ -20,13 +20,6 @@ const (
 	// one speedPeriod to the next, so equally starved guards would otherwise pass a leadership around.
 	sustainedSpeedTime = 3 * time.Second
 
-	// A process is stalling if pauses of at least minPauseTime took over half of the last stallPeriod. That delays
-	// requests as much as a pause that causes an election. Waits for a core are shorter than minPauseTime, and
-	// one pause counts as at most maxPauseTime, so it never suffices.
-	stallPeriod                = 120 * time.Millisecond
-	minPauseTime, maxPauseTime = 10 * time.Millisecond, 50 * time.Millisecond
-	minStallingShare           = 0.5
-
 	// A guard that has handed over for its slowness reports no higher speed than it had then, for a time that doubles
 	// within these limits. Its own load may have slowed it, and it would otherwise look fast as soon as it follows.
 	minSpeedLimitTime = 30 * time.Second
@@ -45,8 +38,6 @@ type Speed struct {
 	WorkRate uint64
 	// StealPercent is the share of CPU time that a hypervisor withheld from the machine.
 	StealPercent int
-	// IsStalling says that the process has just paused repeatedly. LostShare is then at least the share of those pauses.
-	IsStalling bool
 }
 
 type speedSample struct{ elapsed, lost, workTime, ownTime time.Duration }
@@ -75,8 +66,7 @@ type SpeedMeter struct {
 
 // AddSample takes how long a sleep of SpeedSampleInterval took, and then the fixed work.
 // ownTime is the CPU time that the process used meanwhile, divided by the cores that it may use.
-// It reports whether the sample was a pause, after which the speed may be much lower.
-func (m *SpeedMeter) AddSample(slept, workTime, ownTime time.Duration) (isPause bool) {
+func (m *SpeedMeter) AddSample(slept, workTime, ownTime time.Duration) {
 	sample := speedSample{elapsed: min(slept, SpeedSampleInterval+maxLateness), workTime: max(workTime, 1)}
 	sample.ownTime = time.Duration(float64(ownTime) * float64(sample.elapsed) / float64(max(slept, 1)))
 	sample.lost = max(sample.elapsed-SpeedSampleInterval-timerSlack, 0)
@@ -90,47 +80,16 @@ func (m *SpeedMeter) AddSample(slept, workTime, ownTime time.Duration) (isPause 
 		m.ownTime -= m.samples[0].ownTime
 		m.samples = m.samples[1:]
 	}
-	return sample.getPauseTime() > 0
 }
 
-// getPauseTime returns the sample's lost time that the process's own load does not explain, or 0 if that is short.
-func (s *speedSample) getPauseTime() time.Duration {
-	if lost := min(s.lost, s.elapsed-s.ownTime); lost >= minPauseTime {
-		return lost
-	}
-	return 0
-}
-
-// getPausedShare returns the share of pauses in the last stallPeriod.
-func (m *SpeedMeter) getPausedShare() float64 {
-	var elapsed, paused time.Duration
-	for index := len(m.samples) - 1; index >= 0 && elapsed < stallPeriod; index-- {
-		sample := &m.samples[index]
-		includedTime := min(sample.elapsed, stallPeriod-elapsed)
-		paused += min(sample.getPauseTime()*includedTime/max(sample.elapsed, 1), maxPauseTime)
-		elapsed += includedTime
-	}
-	return paused.Seconds() / stallPeriod.Seconds()
-}
-
-// GetSpeed returns the speed over the last speedPeriod of samples, or over stallPeriod if the process is stalling.
+// GetSpeed returns the speed over the last speedPeriod of samples.
 func (m *SpeedMeter) GetSpeed() Speed {
-	pausedShare := m.getPausedShare()
-	if pausedShare <= minStallingShare {
-		return m.computeSpeed(0)
-	}
-	speed := m.computeSpeed(pausedShare)
-	speed.IsStalling = speed.WorkRate > 0
-	return speed
-}
-
-func (m *SpeedMeter) computeSpeed(minLostShare float64) Speed {
 	if m.elapsed < speedPeriod {
 		return Speed{}
 	}
 	fastest := slices.MinFunc(m.samples, func(a, b speedSample) int { return cmp.Compare(a.workTime, b.workTime) })
 	// A sleep is also late behind the process's own goroutines. That load would move with the leadership.
-	lostShare := max(min(m.lost, max(m.elapsed-m.ownTime, 0)).Seconds()/m.elapsed.Seconds(), minLostShare)
+	lostShare := min(m.lost, max(m.elapsed-m.ownTime, 0)).Seconds() / m.elapsed.Seconds()
 	workRate := uint64(math.Ceil((1 - lostShare) / fastest.workTime.Seconds()))
 	busyShare := min(m.ownTime.Seconds()/m.elapsed.Seconds()+lostShare, 1)
 	return Speed{LostShare: lostShare, BusyShare: busyShare, WorkRate: workRate, StealPercent: m.StealPercent}
@@ -140,15 +99,14 @@ func (m *SpeedMeter) computeSpeed(minLostShare float64) Speed {
 func (m *SpeedMeter) RecordRate(now time.Duration) {
 	m.recentRates = slices.DeleteFunc(m.recentRates,
 		func(sample rateSample) bool { return now-sample.sampledAt >= sustainedSpeedTime })
-	if rate := m.computeSpeed(m.getPausedShare()).WorkRate; rate != 0 {
+	if rate := m.GetSpeed().WorkRate; rate != 0 {
 		m.recentRates = append(m.recentRates, rateSample{rate, now})
 	}
 }
 
-// GetReportedRate returns the WorkRate to tell the peers at the monotonic time now. It counts every recent pause, so
-// that a leader that is stalling does not hand over to a guard that paused nearly as long.
+// GetReportedRate returns the WorkRate to tell the peers at the monotonic time now.
 func (m *SpeedMeter) GetReportedRate(now time.Duration) uint64 {
-	rate := m.computeSpeed(m.getPausedShare()).WorkRate
+	rate := m.GetSpeed().WorkRate
 	for _, sample := range m.recentRates {
 		rate = min(rate, sample.rate)
 	}
