@@ -4,5 +4,5 @@
 - **Symptom.** `report` called the windows of the pause complete, although the manual of 0.4.0 promised a mark.
 - **Cause.** The end of a body above the receive window arrives only once the gateway reads again. Only HTTP/2 requests were treated as uncertain.
 - **Fix.** A contract's body of 32 KiB or more that ends within 250 ms after a pause marks the same windows.
-- **Cost.** Such a pause, if it crosses the end of a window, makes the month `unknown` in `report --sla`, as for HTTP/2. A body that takes longer than 250 ms to finish is still unmarked.
+- **Cost.** Such a pause, if it crosses the end of a window, makes the month `unknown` in `report --sla`, as for HTTP/2. For slower bodies, see `second-pause-hid-the-first.md`.
 - **Test.** `TestWindowsOfAPauseAreIncompleteIfArrivalsMayHaveMerged`, in the gateway's state machine. It was not shown on real processes.

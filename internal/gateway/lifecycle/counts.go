@@ -43,6 +43,8 @@ type countingState struct {
 	counter *shedCounter
 	// contractDeadline is that of Request.Contract, or 0.
 	contractDeadline time.Duration
+	// headArrival is the monotonic time at which the head reached its socket, or 0 without Machine.ScreenHead.
+	headArrival time.Duration
 	// isReportedLate says that a protocol.Counts has listed the stream as late.
 	isReportedLate bool
 }
@@ -86,13 +88,14 @@ func (r *countReporter) recordArrival(s *shardState, request *Request) {
 
 // markUncertainArrival makes the windows incomplete in which a contract's request may have arrived. The kernel merges
 // a connection's unread packets under the time of the last, so one that is read after a pause may be as old as that.
-// The end of a body that exceeds the receive window arrives only after the pause.
+// The end of a body that exceeds the receive window arrives only after the pause, by any delay, so the head decides.
 func (r *countReporter) markUncertainArrival(s *shardState, request *Request) {
 	attempt := &request.Attempt
-	if r.lastPause.first == 0 || r.now-request.InputAge > r.lastPause.last+countingDelay || request.Kind != KindExecute {
+	pauseStart, isFound := r.pauses.findFirstStart(cmp.Or(request.counting.headArrival, r.now-request.InputAge))
+	if !isFound || request.Kind != KindExecute {
 		return
 	}
-	span := protocol.WindowSpan{First: r.clock.Now(r.lastPause.first).Window(), Last: attempt.Arrival.Window()}
+	span := protocol.WindowSpan{First: r.clock.Now(pauseStart).Window(), Last: attempt.Arrival.Window()}
 	if span.First < span.Last && r.catalog.Plans.FindPlan(span.Last).FindContract(attempt.Tenant, attempt.Model) != nil {
 		s.counter.uncounted.Extend(span)
 	}

@@ -21,8 +21,7 @@ type environment struct {
 	// so that a pause or a busy processor here is not blamed on a peer.
 	uptime   time.Duration
 	nextTick time.Duration
-	// lastPause is the latest time for which this process did not run for at least minRecordedPause.
-	lastPause timeSpan
+	pauses   pauseHistory
 	// outputDelay and handshakeDelay are the last arguments of Machine.SetOutputDelay and Machine.SetHandshakeDelay.
 	outputDelay, handshakeDelay time.Duration
 	// isStopping is set by Machine.Stop, and refusesRequests also by Machine.RefuseRequests.
@@ -36,9 +35,6 @@ type environment struct {
 	cell *shardState
 }
 
-// minRecordedPause is above the delays of a busy scheduler, which would otherwise make most windows incomplete.
-const minRecordedPause = 100 * time.Millisecond
-
 // timeSpan is an inclusive range of monotonic times.
 type timeSpan struct{ first, last time.Duration }
 
@@ -46,8 +42,8 @@ func (e *environment) setTime(now time.Duration) {
 	elapsed := now - e.now
 	runningTime := min(elapsed, max(e.nextTick-e.now, lightTickInterval)+maxTickLateness)
 	e.uptime += runningTime
-	if elapsed-runningTime >= minRecordedPause {
-		e.lastPause = timeSpan{e.now, now}
+	if elapsed-runningTime >= minRecordedPause && e.now != 0 { // The time before the first call is no pause.
+		e.pauses.addPause(timeSpan{e.now, now})
 	}
 	e.now = now
 }

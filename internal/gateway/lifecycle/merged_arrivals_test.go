@@ -47,3 +47,49 @@ func TestWindowsOfAPauseAreIncompleteIfArrivalsMayHaveMerged(t *testing.T) {
 		})
 	}
 }
+
+func TestLargeBodyMarksEveryPauseThatItMayHaveWaitedThrough(t *testing.T) {
+	const noMark = -1
+	for name, test := range map[string]struct {
+		// Each pause lasts 2 s, and its element is the running time after it.
+		runningTimes []time.Duration
+		// The head is read at the end of the pause headIndex, or after the last running time.
+		headIndex, expectedFirstIndex int
+	}{
+		"head after two adjacent pauses": {[]time.Duration{0, 0}, 1, 0},
+		"head after two separate pauses": {[]time.Duration{time.Second, 0}, 1, 1},
+		"slow body":                      {[]time.Duration{2 * time.Second}, 0, 0},
+		"slow body and a second pause":   {[]time.Duration{time.Second, time.Second}, 0, 0},
+		"head long after the pauses":     {[]time.Duration{0, time.Second}, 2, noMark},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
+			request.Attempt.Size.BodyBytes = 64 << 10
+			h.runFor(2 * time.Second)
+			h.takeItems()
+			var firstWindows []protocol.Window
+			for index, runningTime := range test.runningTimes {
+				firstWindows = append(firstWindows, h.GetClusterTime(h.now).Window())
+				h.pause(2 * time.Second)
+				if index == test.headIndex {
+					require.False(t, h.ScreenHead(h.time, request, Head{}))
+				}
+				h.runFor(runningTime)
+			}
+			if test.headIndex == len(test.runningTimes) {
+				require.False(t, h.ScreenHead(h.time, request, Head{}))
+			}
+			h.submit(request)
+			h.runFor(2 * time.Second)
+
+			var actual, expected protocol.WindowSpan
+			for _, counts := range h.takeItems().Counts {
+				actual.Extend(counts.Uncounted)
+			}
+			if test.expectedFirstIndex != noMark {
+				expected.First, expected.Last = firstWindows[test.expectedFirstIndex], request.Attempt.Arrival.Window()
+			}
+			require.Equal(t, expected, actual)
+		})
+	}
+}

@@ -97,6 +97,16 @@ func TestHoldOutlivesAPauseBeyondTheRequestTimeout(t *testing.T) {
 	require.True(t, request.Delivery.HasOutput)
 }
 
+func TestHoldOutlivesAShortPauseThatFollowsOneBeyondTheRequestTimeout(t *testing.T) {
+	h, request := startKeyless(t)
+	h.pause(h.state.Settings.RequestTimeout + 2*holdGrace)
+	h.pause(300 * time.Millisecond)
+	h.runFor(time.Second)
+	require.Empty(t, h.finished)
+	h.update(request, unsettledOnWorker1)
+	require.True(t, request.Delivery.HasOutput)
+}
+
 func TestDeliveredContentIsStatedAfterAnOutageBeyondTheRequestTimeout(t *testing.T) {
 	t.Run("client leaves", func(t *testing.T) { testDeliveryInALongOutage(t, true) })
 	t.Run("client gets all tokens", func(t *testing.T) { testDeliveryInALongOutage(t, false) })
