@@ -1,5 +1,7 @@
 # Where a leader's failure goes, and a stalling leader
 
+**Both changes below were undone**, because they caused [needless elections](bugs/pauses-caused-needless-elections.md). [One patch](../experiments/stalling-leader.patch) has their code and tests.
+
 Measured on 6 vCPUs of a guest whose other 26 were busy. They ran three guards, a learner and `benchmarks/decisions` at 50,000 to 80,000 requests/s, which kept the deciding goroutine
 50 to 90% busy, against 63% at the peak. A temporary patch repeated the fault every 4 s and logged each step of a new leader. Nothing here ran at the full peak.
 
@@ -21,7 +23,7 @@ The longest stall of the 2 s after a restart was 89 to 265 ms at 50,000/s, and 1
 
 **The largest part was a leader that runs only 30% of the time**, in pauses of 35 ms on average. It raises the failure timeout, and its own speed was an average over 300 ms, read every 50 ms.
 
-## A stalling leader hands over
+## Undone: a stalling leader hands over
 
 A process is stalling if pauses of at least 10 ms took over half of the last 120 ms. One pause counts for at most 50 ms. It then counts as starved, whatever the round trip, which the gateways smooth over many replies.
 A pause of the whole machine would make every peer's last rate look better, so a guard publishes its own pauses at once, and a stalling one pings its peers and uses only those answers.
@@ -40,7 +42,7 @@ handover then needs 6 ms in which the leader runs.
 
 Without a fault there was no handover in four runs of 20 to 25 s: two at 2 to 7% steal, and two with the first ratio while `cpusteal` took 20 and 40%. The old build had one in its four.
 
-## A crash is reported by either connection
+## Undone: a crash is reported by either connection
 
 Only the end of a follower's own link reported a crash. A dying process closes its sockets one by one, once 43 ms apart, and the election needs both followers. The end of the connection that
 carries the leader's messages now reports it too. No follower was late in 10 kills, against 2 of 20 before, which is too few to prove a gain.

@@ -31,7 +31,7 @@ Five cores of a shared guest. `cpusteal` took slices of up to 40 ms. A cell has 
 | **Shipped** | 2 of 3 | 5 of 8; 5 of 5 later | | 0 of 3 |
 | No flood: the first fix alone; shipped | | | 1 of 2 | 1 of 3 |
 
-Four of the later five runs also had the faster handover of a stalling leader. The other fixes were not measured singly on processes. In `experiments/stopped-guards-simulation.patch`, with a share of 88% and a cycle of 80 ms, 6 of 30 seeds fail without the flood.
+Four of the later five runs also had the faster handover of a stalling leader, which was undone later. The other fixes were not measured singly on processes. In `experiments/stopped-guards-simulation.patch`, with a share of 88% and a cycle of 80 ms, 6 of 30 seeds fail without the flood.
 With it 11 failed before, 9 without the congestion limit, and 8 with the second to fourth fix. The patch's own test still fails one seed of eight, where a flooding contract misses its own floor.
 
 | What failed | Result |
