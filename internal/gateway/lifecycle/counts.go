@@ -53,6 +53,8 @@ func (r *Request) setContract(contract *catalog.Contract) {
 	r.Contract, r.counting.contractDeadline = contract, contract.Deadline
 }
 
+func (r *Request) setHeadArrival(at time.Duration) { r.counting.headArrival = at }
+
 func newCountReporter(env *environment, guards *GuardClient, requests *requestTable) countReporter {
 	return countReporter{environment: env, guards: guards, requests: requests,
 		uncountedAfterCatalog: env.config.Unreported.AllShards}

@@ -111,7 +111,7 @@ func (o *outputReader) deliverChunk(request *Request, chunk *protocol.Chunk) {
 // process was paused.
 func (o *outputReader) needsClientBeforeChunk(request *Request) bool {
 	return request.Delivery.StreamedBytes == 0 &&
-		(!request.Attempt.Stream || !request.SharesConnection || request.ReceivedAt < o.pauses.lastEnd)
+		(!request.Attempt.Stream || !request.SharesConnection || o.pauses.hasPauseAfter(request.ReceivedAt))
 }
 
 // deliverBlocks passes on as much of output, which begins at offset, as the client has room for.

@@ -12,7 +12,7 @@ import (
 // if it can tell, and calls CountShedHead instead of Submit. request needs the Tenant and RequestID of its Attempt.
 func (m *Machine) ScreenHead(now time.Duration, request *Request, head Head) (isShed bool) {
 	m.setTime(now)
-	request.counting.headArrival = now - head.Age
+	request.setHeadArrival(now - head.Age)
 	s := m.findShard(request.Attempt.Tenant)
 	if s == nil || m.refusesRequests || !m.isFresh() { // The tenant may have a contract that the catalog lacks.
 		return false

@@ -36,6 +36,14 @@ func (h *pauseHistory) addPause(pause timeSpan) {
 	}
 }
 
+// hasPauseAfter reports whether a pause ended after since.
+func (h *pauseHistory) hasPauseAfter(since time.Duration) bool { return h.lastEnd > max(since, 0) }
+
+// hasLongPauseAfter is hasPauseAfter for pauses above protocol.SessionTimeout.
+func (h *pauseHistory) hasLongPauseAfter(since time.Duration) bool {
+	return h.lastLongEnd > max(since, 0)
+}
+
 // findFirstStart returns the start of the first span that ended at most countingDelay before since, or later.
 func (h *pauseHistory) findFirstStart(since time.Duration) (start time.Duration, isFound bool) {
 	index, _ := slices.BinarySearchFunc(h.spans, since-countingDelay,

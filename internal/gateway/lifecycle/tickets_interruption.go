@@ -54,7 +54,7 @@ func (t *ticketTracker) failUnlessBilled(request *Request) {
 // process their outcomes may be unread. A stream that is delivered whole, or in part to a client that has left, waits
 // for a leader, to state that.
 func (t *ticketTracker) expireHolds() {
-	if t.pauses.lastLongEnd != 0 && t.now-t.pauses.lastLongEnd < holdGrace {
+	if t.pauses.hasLongPauseAfter(t.now - holdGrace) {
 		return
 	}
 	for _, s := range t.shards {
