@@ -67,4 +67,4 @@ About 770 lines replace 470. A dial takes one more round trip. With 20,000 worke
 
 `TestWorkerFindsTheOnlyGuardWithARouteToControlWithinALease` stays an expected failure. Until a worker has finished a handshake with that guard, its input equals that of an overload: prompt greetings and pongs, and no answer.
 To be sure of finding the guard, it needs all 40 handshakes within 1.3 s. Every worker would then make them in each overload too, and `TestOutageDialsThePreferredGuardsTheVotersAndFewOthers` allows 25 in 20 s for the same input.
-A fix needs a greeting that states whether the leader answers the guard, which is a change of the handshake, and unauthenticated. It was not built. The [heartbeats of a search](bugs/late-answers-multiply-heartbeats.md) are now bounded.
+A fix needs a greeting that states whether the leader answers the guard, which is a change of the handshake, and unauthenticated. It was not built. A [bound on the heartbeats of a search](bugs/late-answers-multiply-heartbeats.md) was built and undone.

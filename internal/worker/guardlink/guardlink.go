@@ -8,7 +8,6 @@ package guardlink
 
 import (
 	"cmp"
-	"slices"
 	"time"
 )
 
@@ -22,7 +21,7 @@ const (
 	// electionTimeout replaces answerTimeout while the guard returns pongs. It covers an election of
 	// the control leader, so that one does not make every worker dial.
 	electionTimeout = 300 * time.Millisecond
-	// pongTimeout is how long a guard counts as responding after a ping.
+	// pongTimeout is how long a guard counts as responding after a ping, and gets no heartbeats but the regular ones.
 	pongTimeout = 110 * time.Millisecond
 	// redialDelay is the time from the loss of the answering connection to the next dial.
 	redialDelay = 20 * time.Millisecond
@@ -32,10 +31,6 @@ const (
 	silenceTimeout = 8 * time.Second
 	// standbyRetention is how long the standby connections stay open after the last search.
 	standbyRetention = time.Minute
-
-	// Each regular heartbeat goes to one guard, and earns extraHeartbeatShare of one for the others. So a lasting
-	// overload raises the rate only by that share. maxExtraHeartbeats covers the first 1 s of a search.
-	extraHeartbeatShare, maxExtraHeartbeats = 0.5, 32
 )
 
 // Selector sends heartbeats on one connection while that is answered. Otherwise it searches (search.go), and then uses
@@ -46,8 +41,6 @@ type Selector[C comparable] struct {
 	// answeredIndex is the guard of the last answer, or -1.
 	answeredIndex int
 	search
-	// extraHeartbeats is the balance of the token bucket for heartbeats besides the regular ones.
-	extraHeartbeats  float64
 	isAwaitingAnswer bool
 	// The fields below are valid while isAwaitingAnswer. resendAt is 0 unless a resend is scheduled.
 	awaitingSince, resendAt time.Duration
@@ -72,9 +65,7 @@ type guardState[C comparable] struct {
 	// isBusy says that the greeting of its last dial was late.
 	isBusy bool
 	// isActive says that the guard gets heartbeats, whenever it is connected.
-	isActive bool
-	// needsResend says that the guard has become active or writable since its last heartbeats.
-	needsResend         bool
+	isActive            bool
 	unansweredPingCount int
 	// silentSince is the time of the oldest unanswered ping, and pingedAt that of the last ping.
 	silentSince, pingedAt time.Duration
@@ -97,8 +88,7 @@ func (g *guardState[C]) recordPing(now time.Duration) {
 
 // NewSelector returns a Selector whose first dial is due. SetGuards must follow.
 func NewSelector[C comparable](now time.Duration, closeConn func(C)) *Selector[C] {
-	s := &Selector[C]{closeConn: closeConn, answeredIndex: -1, search: search{moveIndex: -1},
-		extraHeartbeats: maxExtraHeartbeats}
+	s := &Selector[C]{closeConn: closeConn, answeredIndex: -1, search: search{moveIndex: -1}}
 	s.awaitAnswer(now, 0)
 	return s
 }
@@ -113,40 +103,16 @@ func (s *Selector[C]) BeginHeartbeats(now time.Duration) (conns []C, shouldPing 
 		s.awaitAnswer(now, answerTimeout)
 	}
 	s.resendAt = 0
-	for _, index := range s.chooseRecipients(isResend, shouldPing) {
-		guard := &s.guards[index]
-		conns, guard.needsResend = append(conns, guard.conn), false
-		if shouldPing {
-			guard.recordPing(now)
+	for index := range s.guards {
+		if guard := &s.guards[index]; guard.isActive && guard.isWritable() &&
+			(!isResend || now-guard.pingedAt >= pongTimeout) {
+			conns = append(conns, guard.conn)
+			if shouldPing {
+				guard.recordPing(now)
+			}
 		}
 	}
 	return conns, shouldPing
-}
-
-// chooseRecipients returns the indexes of the guards that get the next heartbeats. If extraHeartbeats does not suffice
-// for all, they take turns, and the answering guard is first unless its answer is late.
-func (s *Selector[C]) chooseRecipients(isResend, isLate bool) (indexes []int) {
-	for index := range s.guards {
-		if guard := &s.guards[index]; guard.isActive && guard.isWritable() && (!isResend || guard.needsResend) {
-			indexes = append(indexes, index)
-		}
-	}
-	regularCount := 0
-	if !isResend {
-		regularCount, s.extraHeartbeats = 1, min(s.extraHeartbeats+extraHeartbeatShare, maxExtraHeartbeats)
-	}
-	if maxCount := regularCount + int(s.extraHeartbeats); len(indexes) > maxCount {
-		getRank := func(index int) time.Duration {
-			if index == s.answeredIndex && !isLate {
-				return -1
-			}
-			return s.guards[index].pingedAt
-		}
-		slices.SortStableFunc(indexes, func(a, b int) int { return cmp.Compare(getRank(a), getRank(b)) })
-		indexes = indexes[:maxCount]
-	}
-	s.extraHeartbeats -= float64(max(len(indexes)-regularCount, 0))
-	return indexes
 }
 
 func (s *Selector[C]) awaitAnswer(now, searchDelay time.Duration) {
@@ -202,7 +168,7 @@ func (s *Selector[C]) HandlePong(now time.Duration, index int, conn C, shouldSta
 		return
 	}
 	if guard.isActive && !guard.isWritable() {
-		s.resendAt, guard.needsResend = now, true
+		s.resendAt = now
 	}
 	guard.unansweredPingCount = 0
 	if !guard.isActive || !s.isAwaitingAnswer {

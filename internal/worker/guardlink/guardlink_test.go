@@ -284,40 +284,6 @@ func TestLateAnswersCauseFewDials(t *testing.T) {
 	require.LessOrEqual(t, len(f.dialedIndexes), 10)
 }
 
-// The guards return pongs without advice to stay, and answer once a second. A worker usually sends 100 heartbeats in
-// 20 s, so guards that are half busy cannot take 200.
-func TestLateAnswersCauseFewHeartbeats(t *testing.T) {
-	f, heartbeatCount := newCellFixture(t, 0, 10, 11, 20), 0
-	for elapsed := time.Duration(0); elapsed < 20*time.Second; elapsed += time.Millisecond {
-		if elapsed%time.Second == 0 {
-			f.answer(1)
-		}
-		if elapsed%protocol.HeartbeatInterval == 0 || f.IsResendDue(f.now) {
-			for _, conn := range f.beginHeartbeats() {
-				f.pong(conn, false)
-				heartbeatCount++
-			}
-		}
-		f.advanceTime(time.Millisecond)
-	}
-	require.Less(t, heartbeatCount+len(f.connectedIndexes), 200, "each new connection gets one too")
-}
-
-// A leader that follows a long outage waits 1.8 s for the workers.
-func TestLongOutageStillTriesEveryConnectionInTurn(t *testing.T) {
-	f := newCellFixture(t, 0, 10, 11, 20)
-	f.runOutage(10*time.Second, false)
-	isTried := map[int]bool{}
-	for range 8 {
-		for _, conn := range f.beginHeartbeats() {
-			f.pong(conn, false)
-			isTried[f.connectedIndexes[conn-1]] = true
-		}
-		f.advanceTime(protocol.HeartbeatInterval)
-	}
-	require.Subset(t, isTried, map[int]bool{0: true, 10: true, 11: true, 20: true, 30: true, 31: true, 32: true})
-}
-
 func TestGuardsWithLateGreetingsGetAHandshakeOnlyAsALastResort(t *testing.T) {
 	f := newCellFixture(t, 0, 10, 11, 20)
 	f.defaultBehavior = busy

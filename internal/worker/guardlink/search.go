@@ -215,7 +215,7 @@ func (s *Selector[C]) tryNext(
 		case guard.phase == phaseIdle && canDial:
 			*guard, dials = guardState[C]{phase: phaseConnecting, dialedAt: now}, append(dials, index)
 		case guard.isWritable() && !guard.isActive:
-			s.resendAt, guard.needsResend = now, true
+			s.resendAt = now
 		default:
 			guard.isActive = guard.isActive || guard.phase != phaseIdle
 			continue
