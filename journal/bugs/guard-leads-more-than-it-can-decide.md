@@ -5,7 +5,7 @@
 - **Cause:** Each shard was compared with the estimate of a whole guard.
 - **Fix:** A guard also reports the rate of all its cores (cluster version 1). `apply`, `shard move` and `status` compare it with the floors of the shards that the guard prefers to lead,
   plus those that it can take over from any one other guard. An election can give it all of those, so an even split was not assumed.
-- **Cost:** A few bytes in a pong. The check adds each shard's highest floors to come, even if those are in different periods, and uses the lowest estimate among the shards. So it can refuse floors that would fit.
+- **Cost:** A few bytes in a pong. The check adds each shard's highest floors to come, even if those are in different periods, and uses each guard's own estimate, so one slow guard bounds its shards. So it can refuse floors that would fit.
   It does not run before `upgrade finalize`, and ignores a guard's work as a follower. A change of the replicas is not refused; `status` reports its deficit.
 - **Tests:** `TestApplyRefusesFloorsBeyondAGuardThatLeadsSeveralShards`, `TestFloorsMustFitAGuardThatLeadsAFailedGuardsShardToo`.
 

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/floorguard/floorguard/internal/guard/capacity"
@@ -71,32 +70,48 @@ func listLeadableShards(current *catalog.Catalog, member protocol.MemberID) (set
 	return sets
 }
 
+// GuardCapacity bounds the sum of the floors of several shards that one guard can lead at once.
+type GuardCapacity struct {
+	Guard       string `json:"guard"`
+	Shards      []int  `json:"shards"`
+	CapacityRPS uint64 `json:"capacity_rps"`
+}
+
+// listGuardCapacities returns nothing before cluster version 1, in which the guards begin to report that capacity.
+func listGuardCapacities(current *catalog.Catalog, getCapacity capacityGetter) (capacities []GuardCapacity) {
+	if current.ClusterVersion < 1 {
+		return nil
+	}
+	for _, member := range current.Members {
+		// The estimate of a shard with one replica is that guard's own.
+		capacityRPS := getCapacity(&catalog.Shard{Replicas: []protocol.MemberID{member.ID}}).Process
+		for _, shards := range listLeadableShards(current, member.ID) {
+			if len(shards) > 1 {
+				capacities = append(capacities, GuardCapacity{member.Name, shards, capacityRPS})
+			}
+		}
+	}
+	return capacities
+}
+
 // listGuardDeficits describes each guard that can lead several shards whose floors together exceed both its capacity
 // and their previousFloors, which may be nil. Both lists have each shard's highest floors to come.
-func listGuardDeficits(
-	current *catalog.Catalog,
-	previousFloors, floors []uint64,
-	getCapacity capacityGetter,
-) (deficits []string) {
-	for _, member := range current.Members {
-		for _, shards := range listLeadableShards(current, member.ID) {
-			var previousRPS, floorRPS uint64
-			capacityRPS := uint64(math.MaxUint64)
-			for _, index := range shards {
-				floorRPS += floors[index]
-				capacityRPS = min(capacityRPS, getCapacity(&current.Shards[index]).Process)
-				if previousFloors != nil {
-					previousRPS += previousFloors[index]
-				}
+func listGuardDeficits(capacities []GuardCapacity, previousFloors, floors []uint64) (deficits []string) {
+	var reportedGuard string
+	for _, limit := range capacities {
+		var previousRPS, floorRPS uint64
+		for _, index := range limit.Shards {
+			floorRPS += floors[index]
+			if previousFloors != nil {
+				previousRPS += previousFloors[index]
 			}
-			if len(shards) < 2 || floorRPS <= previousRPS {
-				continue
-			}
-			subject := fmt.Sprintf("%s, which may lead the shards %v at once,", member.Name, shards)
-			if deficit := describeDeficit(subject, floorRPS, capacityRPS, guardAdvice); deficit != "" {
-				deficits = append(deficits, deficit)
-				break
-			}
+		}
+		if limit.Guard == reportedGuard || floorRPS <= previousRPS {
+			continue
+		}
+		subject := fmt.Sprintf("%s, which may lead the shards %v at once,", limit.Guard, limit.Shards)
+		if deficit := describeDeficit(subject, floorRPS, limit.CapacityRPS, guardAdvice); deficit != "" {
+			deficits, reportedGuard = append(deficits, deficit), limit.Guard
 		}
 	}
 	return deficits
@@ -135,7 +150,7 @@ func enforceDecisionCapacity(command control.Command, getCapacity capacityGetter
 		if err != nil {
 			return err
 		}
-		if deficits := listGuardDeficits(next, previousFloors, floors, getCapacity); len(deficits) > 0 {
+		if deficits := listGuardDeficits(listGuardCapacities(next, getCapacity), previousFloors, floors); len(deficits) > 0 {
 			return errors.New(deficits[0])
 		}
 		return nil
@@ -156,5 +171,5 @@ func addDecisionCapacity(
 			deficits = append(deficits, deficit)
 		}
 	}
-	return append(deficits, listGuardDeficits(current, nil, floors, getCapacity)...)
+	return append(deficits, listGuardDeficits(listGuardCapacities(current, getCapacity), nil, floors)...)
 }

@@ -17,18 +17,27 @@ type capacityFixture struct {
 	t     *testing.T
 	state *catalog.Catalog
 	rates capacity.Rates
+	// slowRates are those of slowMember, which is never the second fastest of several replicas.
+	slowMember protocol.MemberID
+	slowRates  capacity.Rates
 }
 
 func newCapacityFixture(t *testing.T, rates capacity.Rates, shards ...catalog.Shard) *capacityFixture {
 	return &capacityFixture{t: t, rates: rates, state: new(catalog.Catalog).Apply(&catalog.Change{
-		Settings: []catalog.Settings{catalog.DefaultSettings},
-		Members:  []catalog.Member{{ID: 1, Name: "guard-1"}, {ID: 2, Name: "guard-2"}, {ID: 3, Name: "guard-3"}},
-		Shards:   shards,
-		Models:   []catalog.Model{{ID: 1, Name: "sim", LiveCapacityRPS: 1e6, LiveSlots: 1e6}},
+		ClusterVersion: 1,
+		Settings:       []catalog.Settings{catalog.DefaultSettings},
+		Members:        []catalog.Member{{ID: 1, Name: "guard-1"}, {ID: 2, Name: "guard-2"}, {ID: 3, Name: "guard-3"}},
+		Shards:         shards,
+		Models:         []catalog.Model{{ID: 1, Name: "sim", LiveCapacityRPS: 1e6, LiveSlots: 1e6}},
 	})}
 }
 
-func (f *capacityFixture) getRates(*catalog.Shard) capacity.Rates { return f.rates }
+func (f *capacityFixture) getRates(shard *catalog.Shard) capacity.Rates {
+	if len(shard.Replicas) == 1 && shard.Replicas[0] == f.slowMember {
+		return f.slowRates
+	}
+	return f.rates
+}
 
 func (f *capacityFixture) executeCommand(command control.Command) error {
 	after, err := control.Preview(f.state, protocol.Time(1_800_000_000*1e6), enforceDecisionCapacity(command, f.getRates))
@@ -48,11 +57,57 @@ func (f *capacityFixture) applyFloor(tenant string, floorRPS uint32) error {
 	return f.executeCommand(command)
 }
 
-func TestFloorsMustFitAGuardThatLeadsAFailedGuardsShardToo(t *testing.T) {
-	f := newCapacityFixture(t, capacity.Rates{Shard: 1000, Process: 1500},
+// newThreeShardFixture has three shards with different preferred leaders, on the same three guards.
+func newThreeShardFixture(t *testing.T) *capacityFixture {
+	return newCapacityFixture(t, capacity.Rates{Shard: 1000, Process: 1500},
 		catalog.Shard{ID: 0, Replicas: []protocol.MemberID{1, 2, 3}},
 		catalog.Shard{ID: 1, Replicas: []protocol.MemberID{2, 3, 1}},
 		catalog.Shard{ID: 2, Replicas: []protocol.MemberID{3, 1, 2}})
+}
+
+func TestGuardCapacityIsNotCheckedBeforeClusterVersion1(t *testing.T) {
+	f := newThreeShardFixture(t)
+	f.state.ClusterVersion = 0
+	require.NoError(t, f.applyFloor("first", 700))
+	require.NoError(t, f.applyFloor("second", 700))
+	require.Empty(t, addDecisionCapacity(make([]ShardStatus, 3), f.state, f.getRates))
+	f.state.ClusterVersion = 1
+	require.NotEmpty(t, addDecisionCapacity(make([]ShardStatus, 3), f.state, f.getRates))
+}
+
+func TestSlowGuardIsCheckedWithItsOwnCapacity(t *testing.T) {
+	f := newThreeShardFixture(t)
+	f.slowMember, f.slowRates = 2, capacity.Rates{Shard: 1000, Process: 1000}
+	require.NoError(t, f.applyFloor("first", 500))
+	require.ErrorContains(t, f.applyFloor("second", 301), "guard-2, which may lead the shards [1 0] at once, "+
+		"can decide about 1000 requests/s")
+	require.NoError(t, f.applyFloor("second", 300))
+}
+
+// After the removal, one guard can lead all six tenants, and suffices for floors of 1200.
+func TestEvacuationIsPlannedOnlyIfEveryMoveFitsTheGuards(t *testing.T) {
+	for floorRPS, isFeasible := range map[uint32]bool{200: true, 201: false, 240: false} {
+		f := newThreeShardFixture(t)
+		for _, tenant := range []string{"a", "b", "c", "d", "e", "f"} {
+			require.NoError(t, f.applyFloor(tenant, floorRPS))
+		}
+		status := buildStatus(f.state, 1, true, false, nil, f.getRates)
+		status.Stale = false
+		for index := range status.Shards {
+			status.Shards[index].LeaderReported = true
+		}
+		moves, err := planEvacuation(status, 2)
+		if !isFeasible {
+			require.ErrorContains(t, err, "at once", "floors of %d", floorRPS)
+			continue
+		}
+		require.NoError(t, err)
+		require.Len(t, moves, 2)
+	}
+}
+
+func TestFloorsMustFitAGuardThatLeadsAFailedGuardsShardToo(t *testing.T) {
+	f := newThreeShardFixture(t)
 	require.NoError(t, f.applyFloor("first", 700))
 	require.ErrorContains(t, f.applyFloor("second", 501), "guard-1, which may lead the shards [0 1] at once, "+
 		"can decide about 1500 requests/s, which suffices for floors of 1200, not of 1201")

@@ -92,7 +92,7 @@ func (c *Client) evacuateShard(ctx context.Context, id int, report func(string))
 }
 
 // planEvacuation sends each tenant of the shard, highest load first, to the least loaded shard that can decide its
-// floors. It fails unless all of them fit.
+// floors, as its guards must too. It fails unless all of them fit.
 func planEvacuation(status *Status, id int) (moves []PlannedMove, err error) {
 	if status.Stale {
 		return nil, errors.New("no guard has contact with a majority")
@@ -105,7 +105,9 @@ func planEvacuation(status *Status, id int) (moves []PlannedMove, err error) {
 		tenantCount int
 	}
 	var targets []*target
+	var floors []uint64
 	for _, shard := range status.Shards {
+		floors = append(floors, shard.FloorRPS)
 		if shard.ID != id && shard.isServing() {
 			targets = append(targets, &target{ShardStatus: shard})
 		}
@@ -128,17 +130,27 @@ func planEvacuation(status *Status, id int) (moves []PlannedMove, err error) {
 		slices.SortStableFunc(targets, func(a, b *target) int {
 			return cmp.Or(cmp.Compare(a.load, b.load), a.tenantCount-b.tenantCount)
 		})
+		var nextFloors []uint64
+		var guardDeficits []string
 		index := slices.IndexFunc(targets, func(t *target) bool {
-			return t.LeaderReported &&
-				(placement.FloorRPS == 0 || describeShardDeficit(t.ID, t.FloorRPS+placement.FloorRPS, t.CapacityRPS) == "")
+			nextFloors = slices.Clone(floors)
+			nextFloors[id] -= min(placement.FloorRPS, floors[id])
+			nextFloors[t.ID] += placement.FloorRPS
+			if !t.LeaderReported || placement.FloorRPS > 0 && describeShardDeficit(t.ID, nextFloors[t.ID], t.CapacityRPS) != "" {
+				return false
+			}
+			guardDeficits = listGuardDeficits(status.GuardCapacities, floors, nextFloors)
+			return len(guardDeficits) == 0
 		})
-		if index < 0 {
+		if index < 0 && len(guardDeficits) > 0 {
+			return nil, fmt.Errorf("no other shard can take tenant %q: %s", placement.Tenant, guardDeficits[0])
+		} else if index < 0 {
 			return nil, fmt.Errorf("no other shard has a leader and the decision capacity for the floors of tenant %q, "+
 				"%d requests/s", placement.Tenant, placement.FloorRPS)
 		}
 		chosen := targets[index]
 		chosen.load += placement.GetLoad()
-		chosen.FloorRPS += placement.FloorRPS
+		floors = nextFloors
 		chosen.tenantCount++
 		moves = append(moves, PlannedMove{placement.Tenant, id, chosen.ID, placement.GetLoad()})
 	}

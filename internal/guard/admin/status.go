@@ -126,6 +126,7 @@ func buildStatus(
 	} else {
 		status.Tenants = listTenantNames(current)
 		status.Placements = listPlacements(current, shardReports)
+		status.GuardCapacities = listGuardCapacities(current, getCapacity)
 		status.Workers = listWorkers(current, reports[protocol.ControlGroup], shardReports)
 		status.Warnings = append(status.Warnings, listUnconfirmedCapacity(status.Workers)...)
 		status.Warnings = append(status.Warnings, listRefusableContracts(current)...)

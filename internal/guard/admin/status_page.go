@@ -95,6 +95,7 @@ func selectPage(status *Status, query url.Values) (*Status, error) {
 		TenantCount: len(status.Tenants), Selected: findRow(status, query.Get("tenant"), query.Get("model"))}
 	page.LastMinute, page.Incomplete = sumLastMinute(status)
 	paged := *status
+	paged.GuardCapacities = nil
 	paged.Page, paged.Tenants, paged.Placements, paged.Contracts = page, nil, nil, []ContractStatus{}
 	for _, row := range matches[page.Index*pageSize : min((page.Index+1)*pageSize, len(matches))] {
 		paged.Contracts = append(paged.Contracts, *row)

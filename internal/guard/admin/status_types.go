@@ -32,6 +32,8 @@ type Status struct {
 	// Tenants names every tenant.
 	Tenants    []string          `json:"tenants"`
 	Placements []TenantPlacement `json:"placements"`
+	// GuardCapacities accompanies Placements, for the planning of moves.
+	GuardCapacities []GuardCapacity `json:"guard_capacities,omitempty"`
 	// Warnings describes what needs attention but fails no check, since no restart makes it worse.
 	Warnings []string `json:"warnings"`
 	ZoneReport
