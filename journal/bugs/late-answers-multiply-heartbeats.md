@@ -22,7 +22,9 @@
 So the count of heartbeats was not the only cause. The saturated runs made hundreds of handshakes every few seconds, and the control leader still processes heartbeats that are too old to renew a lease. Neither was profiled.
 Nothing was run with 20,000 workers. `TestBusyGuardsRecoverFromAPauseOfTheControlGroup` is expected to fail.
 
-## The bound expired healthy workers
+## Why it was undone
 
 An independent tester (a model) let 6 workers reach exactly one of 7 guards, and changed that guard every 1.1 s or every 4.4 s. With the bound, 5 of 6 runs had a false shortfall (P2); before it, 0 of 3.
-The probable cause is the cost above: repeated searches empty the bucket, and the guards' turns then take longer than a lease. The bound had shown no gain on processes, so it was undone.
+The suspected cause was the cost above: repeated searches empty the bucket, and the guards' turns then take longer than a lease. The bound had shown no gain on processes, so it was undone.
+
+**That did not end the false shortfalls**, and the code before the bound has them too (`changing-route-expires-workers.md`). Whether the bound made them more frequent is not established.

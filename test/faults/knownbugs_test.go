@@ -25,6 +25,12 @@ func TestSimultaneousBurstsMeetTheirDeadlines(t *testing.T) {
 	knownbug.ExpectIntermittentFailure(t, idleCores, assertNoPromiseFails(getBugScenarioPath("simultaneous-bursts")))
 }
 
+func TestChangingRouteToTheGuardsCausesNoFalseShortfall(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "on 3 busy cores", func(t *testing.T) {
+		runBench(t, filepath.Join("testdata", "knownbugs", "changing-route.yaml")).assertOnlyThesePromisesMayFail("P7")
+	})
+}
+
 func TestStarvedGatewayDelaysNoContract(t *testing.T) {
 	knownbug.ExpectIntermittentFailure(t, idleCores, assertNoPromiseFails("test/faults/testdata/starved-gateway.yaml"))
 }
