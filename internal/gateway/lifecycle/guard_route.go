@@ -77,9 +77,6 @@ func (g *GuardClient) isRouteSilent(s *shardState) bool {
 	if g.uptime-g.lastFrameAt >= isolationTimeout {
 		return true
 	}
-	if g.lastFrameAt > s.route.guard.silentSince { // The gateway can receive, so it would get the ticket on another route.
-		return false
-	}
 	// An idle session would notice the silence only after its next heartbeat. A route that works answers the ping
 	// soon, so another shard's silent leader delays nothing.
 	isSilentOnRoute := func(other *shardState) bool {

@@ -82,13 +82,16 @@ func TestNewSessionSendsNoRequestThatItsGateHasDropped(t *testing.T) {
 	require.Less(t, unsentCount, 10)
 }
 
-func TestInFloorAttemptWaitsForNoPongWhileAnotherGuardAnswers(t *testing.T) {
+// The guard that answers may be cut off from the leader too, so its pongs do not show that a ticket can arrive.
+func TestInFloorAttemptWaitsForItsRouteAlthoughAnotherGuardAnswers(t *testing.T) {
 	h := newHarness(t, 1, RouteDirect)
 	h.paused[h.guards[0]], h.silentShards[0] = true, true
 	h.submit(newRequest(assuredTenant))
-	h.runFor(2 * minAcknowledgementTimeout)
+	h.runFor(45 * time.Millisecond)
 	h.takeItems()
-	h.submit(newRequest(assuredTenant))
-	h.runFor(maxFlushInterval)
-	require.Len(t, h.takeItems().Attempts, 1)
+	for range 40 {
+		h.submit(newRequest(assuredTenant))
+		h.runFor(busyTickInterval)
+		require.Empty(t, h.takeItems().Attempts)
+	}
 }

@@ -193,6 +193,23 @@ func TestEquallyStoppedGuardsRarelyHandOver(t *testing.T) {
 	assert.Less(t, handoverCount, runCount/2)
 }
 
+func TestStarvedLeaderHandsOverToAFollowerThatHasJustRecovered(t *testing.T) {
+	m := newPlacementModel(1)
+	m.load = 0.1
+	for index := range m.guards {
+		m.guards[index].stolenShare = 0.8
+	}
+	m.runFor(time.Second)
+	for index := range m.guards {
+		m.guards[index].stolenShare = 0
+	}
+	m.runFor(time.Second)
+	assert.Zero(t, m.handoverCount)
+	m.guards[0].stolenShare = 0.75
+	m.runFor(500 * time.Millisecond)
+	assert.Equal(t, 1, m.handoverCount)
+}
+
 func TestBusyLeaderLeavesAMachineWithStealOnce(t *testing.T) {
 	m := newPlacementModel(1)
 	m.guards[0].stolenShare = 0.16

@@ -19,6 +19,8 @@ const (
 	// A guard reports its lowest speed of the last sustainedSpeedTime. The speed of a starved one varies severalfold from
 	// one speedPeriod to the next, so equally starved guards would otherwise pass a leadership around.
 	sustainedSpeedTime = 3 * time.Second
+	// One that loses less than maxRecoveredShare of a speedPeriod is no longer starved, and drops its earlier speeds.
+	maxRecoveredShare = 0.25
 
 	// A guard that has handed over for its slowness reports no higher speed than it had then, for a time that doubles
 	// within these limits. Its own load may have slowed it, and it would otherwise look fast as soon as it follows.
@@ -95,11 +97,14 @@ func (m *SpeedMeter) GetSpeed() Speed {
 	return Speed{LostShare: lostShare, BusyShare: busyShare, WorkRate: workRate, StealPercent: m.StealPercent}
 }
 
-// RecordRate makes the present WorkRate a bound on GetReportedRate, for sustainedSpeedTime from the monotonic time now.
+// RecordRate makes the present WorkRate a bound on GetReportedRate, for sustainedSpeedTime from the monotonic time now,
+// or until a call finds a LostShare below maxRecoveredShare.
 func (m *SpeedMeter) RecordRate(now time.Duration) {
-	m.recentRates = slices.DeleteFunc(m.recentRates,
-		func(sample rateSample) bool { return now-sample.sampledAt >= sustainedSpeedTime })
-	if rate := m.GetSpeed().WorkRate; rate != 0 {
+	speed := m.GetSpeed()
+	m.recentRates = slices.DeleteFunc(m.recentRates, func(sample rateSample) bool {
+		return speed.LostShare < maxRecoveredShare || now-sample.sampledAt >= sustainedSpeedTime
+	})
+	if rate := speed.WorkRate; rate != 0 {
 		m.recentRates = append(m.recentRates, rateSample{rate, now})
 	}
 }
