@@ -77,20 +77,13 @@ func runBench(t *testing.T, path string) *scenarioRun {
 	return run
 }
 
-// executeBench runs a scenario, and requires only a report.
-func executeBench(t *testing.T, path string) *scenarioRun {
+// executeBench runs a scenario, and requires only a report. commandPrefix is a command that runs its arguments.
+func executeBench(t *testing.T, path string, commandPrefix ...string) *scenarioRun {
 	run := &scenarioRun{t: t, directory: filepath.Join(cmp.Or(*outputDirectory, t.TempDir()), t.Name())}
 	var progress bytes.Buffer
-	command := exec.CommandContext(
-		t.Context(),
-		os.Args[0],
-		"bench",
-		"--json",
-		"--output",
-		run.directory,
-		"--scenario",
-		path,
-	)
+	arguments := slices.Concat(commandPrefix,
+		[]string{os.Args[0], "bench", "--json", "--output", run.directory, "--scenario", path})
+	command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
 	command.Stderr = &progress
 	t.Cleanup(func() {
 		if t.Failed() {

@@ -2,9 +2,13 @@ package faults
 
 import (
 	"path/filepath"
+	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
+
 	"github.com/floorguard/floorguard/internal/testing/knownbug"
+	"github.com/floorguard/floorguard/internal/tools/checker"
 )
 
 // idleCores is the condition of a run whose late requests must have no other cause than its scenario.
@@ -35,9 +39,21 @@ func TestStarvedGatewayDelaysNoContract(t *testing.T) {
 	knownbug.ExpectIntermittentFailure(t, idleCores, assertNoPromiseFails("test/faults/testdata/starved-gateway.yaml"))
 }
 
+func TestGatewayThatIsStarvedForSixSecondsKeepsItsFloors(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "on busy cores", func(t *testing.T) {
+		run := runBench(t, filepath.Join("testdata", "starved-gateway.yaml"))
+		index := slices.IndexFunc(run.Promises, func(promise checker.Promise) bool { return promise.ID == "P1" })
+		assert.Equal(t, checker.VerdictPass, run.Promises[index].Verdict, "P1")
+	})
+}
+
+// The share is below the 25% at which the floors are missed without the flood too.
 func TestFloodMissesNoFloorOnASlowShardWithSteal(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "on 5 cores with 15% steal", func(t *testing.T) {
-		runBench(t, filepath.Join("testdata", "contract-flood.yaml")).assertOnlyThesePromisesMayFail("P7")
+	knownbug.ExpectIntermittentFailure(t, "on 5 cores, with CAP_SYS_NICE for cpusteal", func(t *testing.T) {
+		run := executeBench(t, filepath.Join("testdata", "contract-flood.yaml"),
+			"go", "run", "../../benchmarks/cpusteal", "--share", "0.2", "--max-slice", "40ms")
+		run.assertValid()
+		run.assertOnlyThesePromisesMayFail("P7")
 	})
 }
 
