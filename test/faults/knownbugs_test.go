@@ -40,16 +40,16 @@ func TestStarvedGatewayDelaysNoContract(t *testing.T) {
 }
 
 func TestGatewayThatIsStarvedForSixSecondsKeepsItsFloors(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "on busy cores", func(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "in 1 of 3 runs on 5 cores", func(t *testing.T) {
 		run := runBench(t, filepath.Join("testdata", "starved-gateway.yaml"))
-		index := slices.IndexFunc(run.Promises, func(promise checker.Promise) bool { return promise.ID == "P1" })
+		index := slices.IndexFunc(run.Promises, func(result checker.PromiseResult) bool { return result.ID == "P1" })
 		assert.Equal(t, checker.VerdictPass, run.Promises[index].Verdict, "P1")
 	})
 }
 
 // The share is below the 25% at which the floors are missed without the flood too.
 func TestFloodMissesNoFloorOnASlowShardWithSteal(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "on 5 cores, with CAP_SYS_NICE for cpusteal", func(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "in 1 of 3 runs on 5 cores, with CAP_SYS_NICE", func(t *testing.T) {
 		run := executeBench(t, filepath.Join("testdata", "contract-flood.yaml"),
 			"go", "run", "../../benchmarks/cpusteal", "--share", "0.2", "--max-slice", "40ms")
 		run.assertValid()
