@@ -40,7 +40,7 @@ Samples of a gateway's connection counts showed two faults.
 **The first change's own gain is not shown.** Its samples no longer have the stalled growth, but those runs lacked CPU time in any case. The second probably halves the late requests; it has one run to compare with.
 
 **Cost:** a gateway admits no best-effort request until it has worked off its contracts' handshakes. After 3 s with a tenth of its core, that took 15 s, while new in-floor requests were on time again at once (99.7% in the first 2 s).
-A tenant with a contract can cause this by opening connections faster than the gateway signs, as it can by a flood of requests.
+A tenant with a contract can cause this by opening connections faster than the gateway signs, as it can by a flood of requests. An independent tester (a model) saw such a flood shed 38% of an unrelated, light best-effort tenant.
 
 ## The generators' part
 
@@ -61,6 +61,23 @@ Each cell is one run of 8 s at the peak and 8 s with a leader's kill, on an idle
 | Keys generated in advance | The same | 90.1; 92.7 and 89.8; 91.6 | 177, 152 | 10 s | 156,000, 159,000 |
 
 **With 9 to 17% steal, three runs with null keys and one thread collapsed,** with and without the second change: 62 to 79% on time, and 208 to 362 missed floors. At 26 to 31%, one had 38% and 597.
+
+## Old and new at full size
+
+`benchmarks/peak.sh 20 0 --tls`, alternately on an idle guest. Old is 0.4.0 with the generator's null keys, and new is `6fe45337`, which still had two changes that were undone later: an earlier handover, and fewer heartbeats.
+
+| Build | Steal | Missed floors | On time: `peak`, learner faults, leader's kill, loss of nodes | Added p99 in those, ms | Completed, thousands/s |
+|---|---|---|---|---|---|
+| Old; void | 1 to 3% | 2,610 | 78, 78, 81, 79% | 13,445, 8,317, 8,580, 12,837 | 82 to 91 |
+| New | 0 to 1% | 0 | 99.64, 99.999, 99.81, 99.93% | 118, 75, 123, 112 | 136 to 163 |
+| Old; void | 0 to 1% | 2,661 | 76, 78, 78, 81% | 9,955, 8,481, 9,002, 11,668 | 87 to 92 |
+| New; void | 8 to 14% | **1,653** | 94, 94, 59, 63% | 7,716, 540, 13,553, 16,110 | 86 to 97 |
+| Old; void | 0 to 6% | 2,714 | 78, 81, 78, 75% | 11,657, 7,796, 6,859, 11,717 | 81 to 93 |
+| New | 0 to 3% | 0 | 99.57, 99.98, 99.76, 99.99% | 137, 99, 122, 93 | 124 to 151 |
+
+**All six failed P7.** The two valid runs had 99.84 and 99.82% on time. A later run on another guest, beside one core of other work, collapsed without steal, and missed 830 floors.
+
+With the leader's kill, the longest stall was 1,282 and 2,145 ms, against 266 and 586 in the phase before it. The election takes about 100 ms ([stalling-leader.md](stalling-leader.md)); the rest is the handshakes that it causes.
 
 ## What lost
 

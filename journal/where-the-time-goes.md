@@ -187,3 +187,29 @@ retransmissions, and it accepted a connection for each request. [packet-limited-
 - **That relays double the latency at light load.** At a tenth of the load, run 4 had a p50 of 42 and run 7 had 19. But run 8, with relays, had 20. The guards' mean steal was 20% in run 4, and 4% in run 8.
 - **That moving assured requests off slow workers would shorten the tail much.** Leaving the 8 slowest of 21 worker machines out of the traces, with hindsight and at no cost to the others, lowers the p99 by 3, 12 and 14% in runs 4, 7 and 8. It was not built.
 - **That a gateway had 21 packets a request.** TCP's counters include the tunnel's own segments. The launcher now counts on the interface, and the segments in [separate-machines.md](separate-machines.md#cells) were counted with them, and so are probably 2.7 times too many.
+
+## With TLS on one machine
+
+`corvane.yaml --tls` with default flags on 32 vCPUs. [tls-peak.md](tls-peak.md) has the designs, the roofline of a stall and every run, and [tls-on-separate-machines.md](tls-on-separate-machines.md) the table for separate machines.
+The first two columns are three alternated runs each, in the phase `peak`, and both builds have the generator with null keys. The last is one run with phases of 8 s on another guest, beside about one core of other work, over its first 15 s at the peak.
+
+| | Before: 0.4.0, at 1 to 3% steal | After: the two runs at 1 to 3% steal | After: a collapse without steal |
+|---|---|---|---|
+| Added p50 / p99, ms. The limit is a median of 11 ([roofline.md](roofline.md#latency)) | 107 to 274 / 9,955 to 13,445 | 36 / 118; 40 / 137 | 731 / 25,581 |
+| Completed, thousands/s, of 180 | 81 to 87 | 142; 124 | 98 |
+| Missed floors in the run | 2,610 to 2,714 | 0; 0 | 830 |
+| CPU µs a request: gateways, generators, guards, workers. The limit is 66 in all, without TLS | 77 to 87, 44 to 47, 16 to 19, 11 to 13 | 69, 33 to 34, 22 to 23, 17 to 18 | 75, 47, 22, 13 |
+| Cores for those | 28 to 29 | 25 | 29 |
+| Generators' lag: p50, p99, ms | 6 to 253, 760 to 2,608 | 0.6, 19 | 672, 3,626 |
+| The worst gateway's share of the late requests | 9 to 25% | 18% | 21% |
+| Gateways' p50 over the run: half, 90%, last | Not recorded | Not recorded | 159, 368, 794 |
+| Their p99 | | | 6,518, 26,637, 30,281 |
+| The machine, %: computing, in the kernel, disk, stolen, idle | | | 52, 42, 0, 0, 6 |
+| Threads that run; that wait for a core: gateways | | | 14; 49 |
+| The same: generators, guards, workers | | | 8; 5, and 4; 5, and 3; 7 |
+| Hops, p50 / p99: in the socket; to the leader; to the worker; the outcome | | | 7 / 730; 17 / 124; 15 / 226; 9 / 57 |
+
+**Why the last were last.** The hops add up to about 1 s at the p99, and the added p99 is 25 s: the rest is the wait for a handshake, and the generators' lag. Gateways wait for a core three times as long as they run.
+In the two runs without a collapse, 54 and 59% of all late requests came in the step to the peak, and 29 and 33% with the leader's kill.
+
+**No full table was taken before the changes, nor for a run without a collapse.** The first attempt shared its machine with builds, and the idle machine returns only a summary.
