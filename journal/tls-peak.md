@@ -79,6 +79,37 @@ Each cell is one run of 8 s at the peak and 8 s with a leader's kill, on an idle
 
 With the leader's kill, the longest stall was 1,282 and 2,145 ms, against 266 and 586 in the phase before it. The election takes about 100 ms ([stalling-leader.md](stalling-leader.md)); the rest is the handshakes that it causes.
 
+## In plaintext, and with cores taken
+
+`benchmarks/peak.sh 8 SHARE`, the same two builds, alternately. The ranges are over the four phases at the peak. No plaintext run missed a floor.
+
+| Taken | Build | Steal in addition, at most | Verdict | On time, worst phase, % | Completed, thousands/s | Added p99, ms | Gateway µs |
+|---|---|---|---|---|---|---|---|
+| None | Old | 3, 0, 0% | Fail, pass, pass | 99.42, 99.999, 99.999 | 140 to 180 | 54 to 169 | 55 to 58 |
+| | New | 1, 1, 0% | 3 passes | 99.94, 99.996, 99.998 | 166 to 180 | 59 to 95 | 59 to 63 |
+| 20% | Old | 0, 2, 3% | 3 fail P7, by one contract each | 99.98, 99.35, 99.91 | 104 to 130 | 107 to 214 | 47 to 51 |
+| | New | 4, 0, 3% | 3 fail P7, by 36, 1 and 3 contracts | **93.3**, 99.93, 99.83 | 95 to 110 | 102 to 609 | 51 to 55 |
+| 30% | Old | 0% | Fails P7 | 98.2 | 96 to 101 | 160 to 325 | 46 to 47 |
+| | New | 2% | Fails P7 | **84.4** | 91 to 98 | 208 to 691 | 51 to 53 |
+| 30%, the floors alone | Old; new | 0% | Both pass | 100 | 90 | 63 to 80; 70 to 77 | 59 to 62; 65 to 66 |
+| 20%, TLS | Old; void | 0% | 1,164 missed floors | 69 | 65 to 74 | 6,298 to 21,105 | 66 to 71 |
+| | New; void | 0% | 696 missed floors, and one violation of P8 | 79 | 88 to 98 | 12,691 to 24,420 | 64 to 70 |
+
+**In plaintext the new build is slower than 0.4.0,** by the 4 µs of [the billing fixes](cost-of-fixes.md). With cores taken, that costs the busiest gateway its reserve, and up to 20,000 best-effort completions a second.
+40% was not run, nor the floors alone with TLS.
+
+## The targets, and what stands in the way
+
+| Target | State | What stands in the way |
+|---|---|---|
+| TLS: 3 of 3, and a p99 within 1.25 times that of plaintext | **Missed:** 0 of 3; 1.2 to 2.2 times in the valid runs, against plaintext runs with shorter phases | The roofline above. The step and the kill need handshakes faster than the spare cores compute them, and this kernel gives a second thread no second core |
+| Every promise with 20 to 40% taken, wherever the floors alone keep it | **Missed.** At 30% the floors alone pass, and the whole load fails P7 | Refusals. With nearly all best-effort requests shed, gateways and generators still take 14 cores, against 8 for the floors alone, of the 22 that remain |
+| Beyond that, 90% of what the CPU time can carry, and normal service after 2 s | Not measured at full size. One starved TLS gateway served new in-floor requests on time at once, and shed best-effort ones for 15 s | Each request that arrived meanwhile still needs its handshake |
+| A leader's failure adds at most 100 ms | Plaintext kills: 318, 260 and 203 ms, against 216, 208 and 144 in the phase before. **Missed with TLS.** Other faults were not run at the peak | The handshakes; [stalling-leader.md](stalling-leader.md) |
+| Best-effort work gets 80% of the room with a fifth taken | **Missed or unknown:** 5,000 to 20,000 of 90,000 a second. The room was not measured | One contended gateway makes its whole host shed ([gateway-headroom.md](gateway-headroom.md#shared-cores)) |
+
+Next to try: the socket check before each response for a whole round at once, and sharing the handshakes' pressure with the host before it has stood for 100 ms.
+
 ## What lost
 
 | Design | Result |
