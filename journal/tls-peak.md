@@ -79,6 +79,13 @@ Each cell is one run of 8 s at the peak and 8 s with a leader's kill, on an idle
 
 With the leader's kill, the longest stall was 1,282 and 2,145 ms, against 266 and 586 in the phase before it. The election takes about 100 ms ([stalling-leader.md](stalling-leader.md)); the rest is the handshakes that it causes.
 
+The two changes of the gateway, with the other fixes since `20261421`: that commit with null keys against `bc02920e`, alternately, with phases of 8 s.
+
+| Build | Steal | Missed floors | On time in the four phases, % |
+|---|---|---|---|
+| `20261421`; all void | 2 to 3; 0 to 1; 1 to 4% | 741; 660; 654 | 82 to 89; 88 to 90; 86 to 90 |
+| `bc02920e`; the first void | 2 to 12; 0 to 1; 0 to 1% | **756**; 0; 0 | 85 to 88; 98.9 to 99.96; 99.1 to 99.98 |
+
 ## In plaintext, and with cores taken
 
 `benchmarks/peak.sh 8 SHARE`, the same two builds, alternately. The ranges are over the four phases at the peak. No plaintext run missed a floor.

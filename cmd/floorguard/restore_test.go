@@ -355,7 +355,6 @@ func removeIdentityFields(t *testing.T, dataDirectory string, names ...string) {
 }
 
 func TestDirectoryOfAnotherClusterNeverJoins(t *testing.T) {
-	t.Parallel()
 	earlier, earlierGuards := startRestorableDev(t, 3)
 	earlier.completeRequests(earlier.file.APIKeys["acme"], "earlier", 300) // Its log is the longer one.
 	earlier.stopGuards(earlierGuards)

@@ -58,7 +58,7 @@ func startLocalCluster(t *testing.T, plan *Plan, backend *Backend) *localCluster
 		plan:      plan,
 		backend:   backend,
 		nodes:     map[string]*localNode{},
-		nextPort:  12000 + os.Getpid()%100*40,
+		nextPort:  16384 + os.Getpid()%100*40, // above the ports that `dev` assigns before its nodes bind them
 	}
 	plan.Executable = filepath.Join(c.directory, "floorguard")
 	plan.ClusterFile = filepath.Join(c.directory, "cluster/cluster.json")

@@ -28,7 +28,7 @@ func WaitUntil(t testing.TB, timeout, interval time.Duration, description string
 	)
 }
 
-// The port blocks are aligned with those of package devcluster, and end before the ports of test/blackbox.
+// The port blocks are aligned with those of package devcluster.
 const (
 	firstPort     = 7168
 	portsPerBlock = 32
