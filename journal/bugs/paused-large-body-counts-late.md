@@ -7,5 +7,4 @@
 - **Cost:** A large body that has waited over 4 s now gets `guard_unavailable`, as a small one does.
 - **Tests:** `TestLargeBodyThatWaitedForAPausedGatewayCountsInTheWindowOfItsHead`, `TestHeadTooOldToDecideIsShedInItsOwnWindow`.
 - **Open:** A pause that begins after the head was read still moves the request, as does one on an HTTP/2 connection (`open-admission-edges.md`).
-- **Open, from reading only:** An independent tester (a model) noted that the head's wait is measured on the wall clock. A forward step between a head's arrival and its read therefore ages that one large request by the step,
-  and beyond 4 s it gets `guard_unavailable`. The monotonic bound that small requests use, the age of the socket's last packet, does not apply: the read of the head reopens the receive window, so it can be 0 after a real pause.
+- **A regression of this fix:** [a step of the wall clock aged the head](wall-clock-step-ages-a-head.md).

@@ -83,7 +83,7 @@ func (c *Conn) hasWholeHeader() bool {
 }
 
 // MeasureHeadAge returns how long the current request's header has waited in the kernel, without a system call.
-// A step of the wall clock falsifies one result. A pipelined request arrives when its turn comes.
+// A pipelined request arrives when its turn comes.
 func (c *Conn) MeasureHeadAge() time.Duration {
 	if c.isPipelined {
 		return 0

@@ -21,11 +21,11 @@ func (s *Socket) Discard(byteCount int) (int, error) {
 }
 
 // MeasureReadAge returns the time since the kernel received the last packet that a Read has consumed. It needs no
-// system call, but is measured on the wall clock, which may step. isKnown is false before RecordArrivals.
+// system call, and excludes the last step of the wall clock. isKnown is false before RecordArrivals.
 // Only the socket's reader may call it.
 func (s *Socket) MeasureReadAge() (age time.Duration, isKnown bool) {
 	if s.lastArrival == 0 {
 		return 0, false
 	}
-	return time.Duration(time.Now().UnixNano() - s.lastArrival), true
+	return processWallClock.measureAge(s.lastArrival), true
 }
