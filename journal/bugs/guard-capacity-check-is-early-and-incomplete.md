@@ -9,6 +9,6 @@
   The client planned a removal with the shards' capacities alone (2).
 - **Fix:** `listGuardCapacities` lists each guard's own rate with the shards that it can lead at once, and is empty before cluster version 1. `apply`, `shard move`, `status` and the plan of `shard remove` all check that list.
 - **Cost:** The full status has a new field, `guard_capacities`. One slow guard now bounds the floors of the shards that it can lead together.
-- **Limits:** The plan takes the shards' highest floors to come, less or plus a tenant's current ones. With scheduled floors, or an estimate that falls meanwhile, a later move can still be refused; a repetition continues the removal.
+- **Limits:** [Scheduled floors](shard-remove-ignores-scheduled-floors.md) needed another fix. With an estimate that falls meanwhile, a later move can still be refused; a repetition continues the removal.
   `shard rebalance` plans without either capacity.
 - **Tests:** `TestGuardCapacityIsNotCheckedBeforeClusterVersion1`, `TestEvacuationIsPlannedOnlyIfEveryMoveFitsTheGuards`, `TestSlowGuardIsCheckedWithItsOwnCapacity`.

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -57,6 +58,15 @@ func (f *capacityFixture) applyFloor(tenant string, floorRPS uint32) error {
 	return f.executeCommand(command)
 }
 
+func (f *capacityFixture) planEvacuation(shard int) ([]PlannedMove, error) {
+	status := buildStatus(f.state, 1, true, false, nil, f.getRates)
+	status.Stale = false
+	for index := range status.Shards {
+		status.Shards[index].LeaderReported = true
+	}
+	return planEvacuation(status, shard)
+}
+
 // newThreeShardFixture has three shards with different preferred leaders, on the same three guards.
 func newThreeShardFixture(t *testing.T) *capacityFixture {
 	return newCapacityFixture(t, capacity.Rates{Shard: 1000, Process: 1500},
@@ -91,18 +101,50 @@ func TestEvacuationIsPlannedOnlyIfEveryMoveFitsTheGuards(t *testing.T) {
 		for _, tenant := range []string{"a", "b", "c", "d", "e", "f"} {
 			require.NoError(t, f.applyFloor(tenant, floorRPS))
 		}
-		status := buildStatus(f.state, 1, true, false, nil, f.getRates)
-		status.Stale = false
-		for index := range status.Shards {
-			status.Shards[index].LeaderReported = true
-		}
-		moves, err := planEvacuation(status, 2)
+		moves, err := f.planEvacuation(2)
 		if !isFeasible {
 			require.ErrorContains(t, err, "at once", "floors of %d", floorRPS)
 			continue
 		}
 		require.NoError(t, err)
 		require.Len(t, moves, 2)
+	}
+}
+
+// Each tenant has a floor of 400 for one hour, and a shard suffices for floors of 800.
+func TestEvacuationIsPlannedWithScheduledFloors(t *testing.T) {
+	for _, testCase := range []struct {
+		startHours [4]protocol.Window
+		isFeasible bool
+	}{
+		{[4]protocol.Window{1, 1, 1, 2}, false}, {[4]protocol.Window{0, 0, 0, 2}, false},
+		{[4]protocol.Window{1, 1, 2, 2}, true}, {[4]protocol.Window{0, 1, 0, 1}, true},
+	} {
+		f := newCapacityFixture(t, capacity.Rates{Shard: 1000, Process: 1e6},
+			catalog.Shard{ID: 0, Replicas: []protocol.MemberID{1, 2, 3}},
+			catalog.Shard{ID: 1, Replicas: []protocol.MemberID{2, 3, 1}})
+		const from = protocol.Window(1_800_000_000)
+		change := catalog.Change{PlansVersion: 1, Plans: catalog.Plans{{From: from}}, ReplacesFutureContracts: true}
+		for index, startHour := range testCase.startHours {
+			tenant := catalog.Tenant{ID: protocol.TenantID(index + 1), Name: fmt.Sprint(index),
+				Shard: protocol.ShardID(index % 2)}
+			change.Tenants = append(change.Tenants, tenant)
+			contract := catalog.Contract{Tenant: tenant.ID, Model: 1, FloorRPS: 400}
+			contract.StartsAt, contract.EndsAt = from+3600*startHour, from+3600*(startHour+1)
+			if startHour == 0 {
+				change.Plans[0].Contracts = append(change.Plans[0].Contracts, contract)
+			} else {
+				change.FutureContracts = append(change.FutureContracts, contract)
+			}
+		}
+		f.state = f.state.Apply(&change)
+		moves, err := f.planEvacuation(1)
+		if testCase.isFeasible {
+			require.NoError(t, err, testCase.startHours)
+			require.Len(t, moves, 2)
+		} else {
+			require.ErrorContains(t, err, "decision capacity", testCase.startHours)
+		}
 	}
 }
 

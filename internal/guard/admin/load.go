@@ -28,6 +28,8 @@ type TenantPlacement struct {
 	FormerShards []int `json:"former_shards,omitempty"`
 	// FloorRPS is the sum over the tenant's contracts, with an estimate for token floors.
 	FloorRPS uint64 `json:"floor_rps"`
+	// FloorChanges has the scheduled changes of FloorRPS, for the planning of moves.
+	FloorChanges FloorSchedule `json:"floor_changes,omitempty"`
 	// DecisionRPS is the rate of admissions and logged refusals in the last 10 to 20 s.
 	// It is null if the shard's leader did not answer.
 	DecisionRPS *uint64 `json:"decision_rps"`
@@ -57,12 +59,13 @@ func listPlacements(current *catalog.Catalog, shardReports []replicaReport) []Te
 	for _, contract := range current.Plans.GetLatest().Contracts {
 		floorSums[contract.Tenant] += current.GetModel(contract.Model).EstimateRPS(contract.GetFloor())
 	}
-	placements := []TenantPlacement{}
+	placements, schedules := []TenantPlacement{}, listFloorSchedules(current)
 	for tenant := range current.Tenants.All() {
 		if tenant.Deleted {
 			continue
 		}
-		placement := TenantPlacement{Tenant: tenant.Name, Shard: int(tenant.Shard), FloorRPS: floorSums[tenant.ID]}
+		placement := TenantPlacement{Tenant: tenant.Name, Shard: int(tenant.Shard), FloorRPS: floorSums[tenant.ID],
+			FloorChanges: schedules[tenant.ID]}
 		var rate float64
 		for _, shard := range catalog.ListShards(current.ListOwners(tenant)) {
 			rate += shardReports[shard].DecisionRates[tenant.ID]

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strconv"
@@ -92,7 +93,7 @@ func (c *Client) evacuateShard(ctx context.Context, id int, report func(string))
 }
 
 // planEvacuation sends each tenant of the shard, highest load first, to the least loaded shard that can decide its
-// floors, as its guards must too. It fails unless all of them fit.
+// current and scheduled floors, as its guards must too. It fails unless all of them fit.
 func planEvacuation(status *Status, id int) (moves []PlannedMove, err error) {
 	if status.Stale {
 		return nil, errors.New("no guard has contact with a majority")
@@ -106,8 +107,9 @@ func planEvacuation(status *Status, id int) (moves []PlannedMove, err error) {
 	}
 	var targets []*target
 	var floors []uint64
+	var schedules []FloorSchedule
 	for _, shard := range status.Shards {
-		floors = append(floors, shard.FloorRPS)
+		floors, schedules = append(floors, shard.FloorRPS), append(schedules, FloorSchedule{})
 		if shard.ID != id && shard.isServing() {
 			targets = append(targets, &target{ShardStatus: shard})
 		}
@@ -118,6 +120,7 @@ func planEvacuation(status *Status, id int) (moves []PlannedMove, err error) {
 	placements := slices.Clone(status.Placements)
 	slices.SortStableFunc(placements, func(a, b TenantPlacement) int { return cmp.Compare(b.GetLoad(), a.GetLoad()) })
 	for _, placement := range placements {
+		schedules[placement.Shard].addTenant(&placement, 1)
 		if index := slices.IndexFunc(targets, func(t *target) bool { return t.ID == placement.Shard }); index >= 0 {
 			targets[index].load += placement.GetLoad()
 			targets[index].tenantCount++
@@ -130,13 +133,16 @@ func planEvacuation(status *Status, id int) (moves []PlannedMove, err error) {
 		slices.SortStableFunc(targets, func(a, b *target) int {
 			return cmp.Or(cmp.Compare(a.load, b.load), a.tenantCount-b.tenantCount)
 		})
+		schedules[id].addTenant(&placement, -1)
+		hasFloor := placement.FloorRPS > 0 || len(placement.FloorChanges) > 0
 		var nextFloors []uint64
 		var guardDeficits []string
 		index := slices.IndexFunc(targets, func(t *target) bool {
 			nextFloors = slices.Clone(floors)
-			nextFloors[id] -= min(placement.FloorRPS, floors[id])
-			nextFloors[t.ID] += placement.FloorRPS
-			if !t.LeaderReported || placement.FloorRPS > 0 && describeShardDeficit(t.ID, nextFloors[t.ID], t.CapacityRPS) != "" {
+			nextSchedule := maps.Clone(schedules[t.ID])
+			nextSchedule.addTenant(&placement, 1)
+			nextFloors[id], nextFloors[t.ID] = schedules[id].findPeak(), nextSchedule.findPeak()
+			if !t.LeaderReported || hasFloor && describeShardDeficit(t.ID, nextFloors[t.ID], t.CapacityRPS) != "" {
 				return false
 			}
 			guardDeficits = listGuardDeficits(status.GuardCapacities, floors, nextFloors)
@@ -145,11 +151,14 @@ func planEvacuation(status *Status, id int) (moves []PlannedMove, err error) {
 		if index < 0 && len(guardDeficits) > 0 {
 			return nil, fmt.Errorf("no other shard can take tenant %q: %s", placement.Tenant, guardDeficits[0])
 		} else if index < 0 {
+			schedule := FloorSchedule{}
+			schedule.addTenant(&placement, 1)
 			return nil, fmt.Errorf("no other shard has a leader and the decision capacity for the floors of tenant %q, "+
-				"%d requests/s", placement.Tenant, placement.FloorRPS)
+				"%d requests/s", placement.Tenant, schedule.findPeak())
 		}
 		chosen := targets[index]
 		chosen.load += placement.GetLoad()
+		schedules[chosen.ID].addTenant(&placement, 1)
 		floors = nextFloors
 		chosen.tenantCount++
 		moves = append(moves, PlannedMove{placement.Tenant, id, chosen.ID, placement.GetLoad()})
