@@ -312,6 +312,7 @@ func (x *exchange) screenHead() *apiError {
 	g := x.gateway
 	bodyBytes := max(x.conn.GetHeader().ContentLength()-len(byteOrderMark), 0)
 	head := lifecycle.Head{Age: x.conn.MeasureHeadAge(), BodyBytes: bodyBytes}
+	x.HandshakeWait = x.conn.GetConn().MeasureHandshakeWait(head.Age)
 	now := g.lock()
 	defer g.mutex.Unlock()
 	x.headArrival, x.headAge = now-head.Age, head.Age

@@ -66,7 +66,7 @@ func (s *Server) acceptConns(listener net.Listener, isHeavy bool) {
 				context.Background(),
 				evictionDelay,
 				time.Millisecond,
-				func() bool { return s.GetConnectionCount() < limit },
+				func() bool { return s.GetConnectionCount() < limit || !isHeavy && s.evictWaitingHandshake() },
 			) {
 				s.evictConnections(isHeavy)
 			}

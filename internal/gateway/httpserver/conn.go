@@ -83,6 +83,8 @@ type Conn struct {
 	isPipelined  bool
 	// isTemporary says that the server was above its soft limit when it accepted the connection.
 	isTemporary bool
+	// handshakeStart and handshakeEnd bound the TLS handshake and its waits, since Server.start.
+	handshakeStart, handshakeEnd time.Duration
 
 	mutex     sync.Mutex // protects the fields below
 	open      bool       // an exchange is open

@@ -34,6 +34,11 @@ func (s *Server) evictConnections(isForHeavySource bool) {
 		if isForHeavySource && (phase == phaseAccepted || time.Duration(s.elapsed.Load())-since < minHeavyEvictionAge) {
 			continue
 		}
+		// The handshake of a contract's client may be the only connection that is not waiting for its turn.
+		if s.TLS != nil && phase == phaseAccepted && conn.source.reservedCount.Load() > 0 &&
+			s.getElapsed()-since < minHeavyEvictionAge {
+			continue
+		}
 		account, group := conn.socket.account.Load(), byAccount
 		if phase == phaseIdle && account.ReservedConnections.Load() > 0 && s.getElapsed()-since < minFloorEvictionAge {
 			protectedCount++

@@ -7,6 +7,7 @@
 package httpserver
 
 import (
+	"container/list"
 	"crypto/tls"
 	"log/slog"
 	"net"
@@ -100,6 +101,8 @@ type Server struct {
 	connections map[*Conn]struct{}
 	sources     sourceTable
 	heavyQueue  *heavyQueue // nil if all sources share one accept queue
+	// waitingHandshakes has the *Conn of handshakes before their first turn, oldest first, unless an eviction passed them.
+	waitingHandshakes list.List
 }
 
 // Serve accepts until the listener is closed. Accepted connections stay open

@@ -27,6 +27,9 @@ type socket struct {
 	// afterDrain, if not nil, is called when the backlog has been written.
 	afterDrain func()
 	arrivals   *arrivalClock // nil for HTTP/1.1
+	// clientHelloWait is the time from the arrival of a TLS connection's first input to its first turn.
+	clientHelloWait   time.Duration
+	awaitsClientHello bool
 
 	mutex   sync.Mutex // protects the fields below
 	drained sync.Cond
@@ -47,6 +50,10 @@ type socket struct {
 func (s *socket) readInput(buffer []byte) (int, error) {
 	count, err := s.Socket.Read(buffer)
 	s.recordReset(err)
+	if s.awaitsClientHello {
+		s.awaitsClientHello = false
+		s.clientHelloWait, _ = s.MeasureInputAge()
+	}
 	return count, err
 }
 

@@ -214,8 +214,9 @@ func (r *countReporter) countLateResponse(request *Request) {
 }
 
 // getTimeSinceArrival returns the time from the arrival of request until end, without the online steps of cluster time.
+// It includes the request's HandshakeWait.
 func (r *countReporter) getTimeSinceArrival(request *Request, end protocol.Time) time.Duration {
-	return end.Sub(r.catalog.Clocks.ShiftTime(request.Attempt.Arrival, end))
+	return end.Sub(r.catalog.Clocks.ShiftTime(request.Attempt.Arrival, end)) + request.HandshakeWait
 }
 
 // holdWindowOpen keeps the next closeWindows from counting the window of an undecided attempt.

@@ -128,6 +128,29 @@ func TestCountsListALateResponseUnlessTheLogShowsItAsLate(t *testing.T) {
 	}
 }
 
+func TestCountsListAResponseThatItsHandshakeMadeLate(t *testing.T) {
+	const deadline = 200 * time.Millisecond
+	contract := catalog.Contract{Tenant: assuredTenant, Model: 1, FloorRPS: 10, MaxRequestBytes: 1000, Deadline: deadline}
+	for handshakeWait, expectedCount := range map[time.Duration]int{deadline / 4: 0, deadline: 1} {
+		h := newHarness(t, 1, RouteAuto)
+		h.publish(catalog.Change{PlansVersion: 2, Plans: catalog.Plans{{Contracts: []catalog.Contract{contract}}}})
+		h.runFor(time.Second)
+		request := newRequest(assuredTenant)
+		request.HandshakeWait = handshakeWait
+		h.sendResult(h.startRunning(request), protocol.Result{Body: []byte("answer")})
+		h.runFor(deadline / 4)
+		closed := completedOnWorker1
+		closed.LoggedLatency = deadline / 4
+		h.update(request, closed)
+		h.runFor(3 * time.Second)
+		var actual []protocol.LateResponses
+		for _, counts := range h.takeItems().Counts {
+			actual = append(actual, counts.LateResponses...)
+		}
+		require.Len(t, actual, expectedCount, "a handshake's wait of %v", handshakeWait)
+	}
+}
+
 func TestCountsListARequestWhoseClientLeftAfterTheDeadline(t *testing.T) {
 	const deadline = 200 * time.Millisecond
 	contract := catalog.Contract{Tenant: assuredTenant, Model: 1, FloorRPS: 10, MaxRequestBytes: 1000, Deadline: deadline}

@@ -72,6 +72,9 @@ type Request struct {
 	// HasLeft says that its client closed the connection meanwhile.
 	InputAge time.Duration
 	HasLeft  bool
+	// HandshakeWait is how long the gateway delayed the TLS handshake that preceded the request. It counts towards the
+	// deadline in reports, but does not change the request's window.
+	HandshakeWait time.Duration
 	// SharesConnection says that InputAge may be that of a later request on the same HTTP/2 connection.
 	SharesConnection bool
 	// Wait is how long a lookup or cancellation waits for the ticket to close.
