@@ -6,6 +6,7 @@ tenants:
     count: 3
     zipf: 1
     floor_rps: 40
+    burst: 6
     rate_rps: 80
     retries: 1
     shares: &shares {stream: 0.15, async: 0.05, duplicate: 0.03, disconnect: 0.02, lookup: 0.05, replay: 0.1, conflict: 0.01}

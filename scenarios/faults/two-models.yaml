@@ -10,9 +10,9 @@ cluster:
     worker-4: [--model, large]
 
 tenants:
-  - {name: assured, count: 2, floor_rps: 140, rate_rps: 120, retries: 1, shares: &shares {stream: 0.2, duplicate: 0.02, lookup: 0.05, probe: 0.02}}
+  - {name: assured, count: 2, floor_rps: 140, burst: 22, rate_rps: 120, retries: 1, shares: &shares {stream: 0.2, duplicate: 0.02, lookup: 0.05, probe: 0.02}}
   - {name: hobby, rate_rps: 30, shares: *shares}
-  - {name: assured-large, model: large, count: 2, floor_rps: 140, rate_rps: 130, retries: 1, shares: *shares}
+  - {name: assured-large, model: large, count: 2, floor_rps: 140, burst: 22, rate_rps: 130, retries: 1, shares: *shares}
   - {name: hobby-large, model: large, rate_rps: 30, shares: *shares}
 
 phases:

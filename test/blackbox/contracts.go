@@ -17,6 +17,9 @@ const (
 	contractChangeBound = 2 * time.Second
 )
 
+// minExactDeadline lets the bursts of ModelExact end, as apply requires. P7 does not cover that model.
+const minExactDeadline = time.Second
+
 // ContractChange is one `floorguard apply`. If Error is set, the change may or may not have committed.
 type ContractChange struct {
 	Start, End time.Time
@@ -31,12 +34,16 @@ func (p *Plan) applyTenants(ctx context.Context, directory string, tenants []Ten
 	for _, tenant := range tenants {
 		fmt.Fprintf(&text, "  - name: %s\n", tenant.Name)
 		if tenant.FloorRPS > 0 {
+			deadline := p.Deadline
+			if tenant.Model == ModelExact {
+				deadline = max(deadline, minExactDeadline)
+			}
 			fmt.Fprintf(
 				&text,
 				"    contracts: [{model: %s, floor_rps: %d, deadline_ms: %d}]\n",
 				tenant.Model,
 				tenant.FloorRPS,
-				p.Deadline.Milliseconds(),
+				deadline.Milliseconds(),
 			)
 		}
 	}

@@ -4,6 +4,7 @@ package conformance_test
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -22,6 +23,7 @@ import (
 	"github.com/floorguard/floorguard/internal/cli/clitest"
 	"github.com/floorguard/floorguard/internal/guard/admin"
 	"github.com/floorguard/floorguard/internal/net/pki"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/testing/testsupport"
 	"github.com/floorguard/floorguard/internal/tools/devcluster"
 )
@@ -48,6 +50,7 @@ type pool struct {
 	urls               []string
 	slots, capacityRPS int
 	floorRPS           int
+	burst              int // 0 for the default
 	deadline           time.Duration
 	// otherTenants are further elements of the tenants file, each after a comma.
 	otherTenants string
@@ -63,9 +66,10 @@ type cluster struct {
 
 func startCluster(t *testing.T, p pool) *cluster {
 	tenantsFile := filepath.Join(t.TempDir(), "tenants.yaml")
+	burst := cmp.Or(p.burst, int(catalog.GetDefaultBurst(uint32(p.floorRPS))))
 	tenants := fmt.Sprintf("tenants: [{name: %s}, "+
-		"{name: %s, contracts: [{model: %s, floor_rps: %d, deadline_ms: %d}]}%s]",
-		bestEffort, assured, publicModel, p.floorRPS, p.deadline.Milliseconds(), p.otherTenants)
+		"{name: %s, contracts: [{model: %s, floor_rps: %d, burst: %d, deadline_ms: %d}]}%s]",
+		bestEffort, assured, publicModel, p.floorRPS, burst, p.deadline.Milliseconds(), p.otherTenants)
 	require.NoError(t, os.WriteFile(tenantsFile, []byte(tenants), 0o600))
 	arguments := map[string][]string{"worker-1": p.workerFlags}
 	backend := ""

@@ -25,6 +25,7 @@ func TestEveryServer(t *testing.T) {
 			s := startServer(t)
 			c := startCluster(t, pool{
 				urls: []string{s.url}, slots: serverSlots, capacityRPS: 50, floorRPS: 30, deadline: 300 * time.Millisecond,
+				burst: 11,
 			})
 			c.assertLiveWorkersDuring(1, func() {
 				c.runSubtest("idle slots are lent", checkIdleSlotsAreLent)

@@ -158,6 +158,7 @@ func TestWorkerThatStartedOnSaturatedCoresLendsIdleSlots(t *testing.T) {
 	t.Cleanup(listener.Close)
 	checkIdleSlotsAreLent(startCluster(t, pool{
 		urls: []string{listener.URL}, slots: serverSlots, capacityRPS: 50, floorRPS: 30, deadline: 300 * time.Millisecond,
+		burst: 11,
 	}))
 	require.Greater(t, streamCount.Load(), int64(serverSlots+1), "a trial was stalled")
 }

@@ -25,10 +25,6 @@ func getBugScenarioPath(name string) string {
 	return "test/faults/testdata/knownbugs/" + name + ".yaml"
 }
 
-func TestSimultaneousBurstsMeetTheirDeadlines(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, idleCores, assertNoPromiseFails(getBugScenarioPath("simultaneous-bursts")))
-}
-
 func TestChangingRouteToTheGuardsCausesNoFalseShortfall(t *testing.T) {
 	knownbug.ExpectIntermittentFailure(t, "on 3 busy cores", func(t *testing.T) {
 		runBench(t, filepath.Join("testdata", "knownbugs", "changing-route.yaml")).assertOnlyThesePromisesMayFail("P7")

@@ -34,17 +34,22 @@ func TestApplyRefusesBurstsThatNoScheduleCanServe(t *testing.T) {
 		return err
 	}
 	short := config.Contract{FloorRPS: 9, DeadlineMS: 300}
-	require.ErrorContains(t, applyContracts("short", 40, short),
-		"360 conforming requests can be due within 300 ms, and at most 289 can start")
-	require.NoError(t, applyContracts("short", 27, short))
+	require.ErrorContains(t, applyContracts("short", 27, short),
+		"243 conforming requests can be due within 300 ms, and at most 124 can end in time")
+	require.NoError(t, applyContracts("short", 13, short))
 	require.ErrorContains(t, applyContracts("long", 20, config.Contract{FloorRPS: 9, DeadlineMS: 400}),
-		"447 conforming requests can be due within 400 ms, and at most 364 can start")
+		"307 conforming requests can be due within 400 ms, and at most 176 can end in time")
 	require.NoError(t, applyContracts("long", 20, config.Contract{FloorRPS: 9, DeadlineMS: 1000}))
+	require.Empty(t, listRefusableContracts(state))
 
 	state.Models[0].FloorSumRPS = 1000 // The current plan has a shortfall, which the latest one ends.
 	require.Error(t, applyContracts("more", 10, short))
 
-	state.Models[0].LiveSlots = 8
+	state.Models[0].LiveSlots, state.Models[0].LiveCapacityRPS = 8, 300
+	require.Len(t, listRefusableContracts(state), 1)
+	require.NoError(t, applyContracts("short", 13, short), "the stored contracts again")
+	require.NoError(t, applyContracts("long", 1, config.Contract{FloorRPS: 9, DeadlineMS: 1000, MaxRequestBytes: 4096}),
+		"a change of another term")
 	require.NoError(t, applyContracts("short", 1, config.Contract{FloorRPS: 9, DeadlineMS: 300, Burst: 8}),
 		"a change that lowers an excess")
 	require.Error(t, applyContracts("short", 1, short))

@@ -330,3 +330,18 @@ func buildCatalogWithFloor(floorRPS uint32) *catalog.Catalog {
 	s.tenants = []tenantSpec{{floorRPS: floorRPS}, {}}
 	return s.buildCatalog()
 }
+
+// checkLargestAcceptedBursts sends, once a second, as many bursts of 10 requests as apply accepts for 64 slots.
+func checkLargestAcceptedBursts(t *testing.T, size sizeFunc) {
+	const burst = 10
+	s := newScenario(fastCancel, shortCommit)
+	s.workers = 8
+	capacity := catalog.BurstCapacity{SlotCount: uint64(s.workers * s.slots), RPS: uint64(s.getCapacityRPS())}
+	tenantCount := int(capacity.CountTimelyRequests(testDeadline)) / burst
+	s.addTenants(tenantCount, tenantSpec{floorRPS: burst, burstSize: burst, size: size})
+	assertLatencyFloor(t, s.run(), tenantCount)
+}
+
+func TestSimultaneousBurstsMeetTheirDeadlines(t *testing.T) {
+	checkLargestAcceptedBursts(t, newFixedSize(testSlots*time.Second/testCapacityRPS))
+}

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -45,5 +46,17 @@ func TestRequestsBeyondTheSlotShareDoNotTimeOutBesideIdleSlots(t *testing.T) {
 		s.addTenants(1, tenantSpec{floorRPS: 100, rate: 100, size: newFixedSize(time.Second)})
 		s.addTenants(1, tenantSpec{floorRPS: 1600, rate: 100, size: drawInteractiveSize})
 		assert.Zero(t, s.run().tenantResults[0].timedOut, reason)
+	})
+}
+
+// The mean is the declared time, and a tenth of the requests need 2.4 times that.
+func TestSimultaneousBurstsOfUnevenRequestsMeetTheirDeadlines(t *testing.T) {
+	knownbug.ExpectFailure(t, "is not greater than or equal to", func(t *testing.T) {
+		checkLargestAcceptedBursts(t, func(random *rand.Rand) (uint32, uint32) {
+			if random.IntN(10) == 0 {
+				return newFixedSize(190 * time.Millisecond)(random)
+			}
+			return newFixedSize(68 * time.Millisecond)(random)
+		})
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/floorguard/floorguard/internal/cli/provision"
 	"github.com/floorguard/floorguard/internal/guard/admin"
 	"github.com/floorguard/floorguard/internal/net/pki"
+	"github.com/floorguard/floorguard/internal/storage/catalog"
 	"github.com/floorguard/floorguard/internal/tools/pidfile"
 )
 
@@ -97,10 +99,15 @@ func (c *Cluster) loadTenants() (*config.TenantsFile, error) {
 	if settings.Backend != "" || settings.Batching != "" {
 		deadlineMS = backendDeadlineMS
 	}
+	capacityRPS := settings.Workers * settings.getCapacityRPS()
+	floorRPS := uint32(min(defaultFloorRPS, max(1, capacityRPS/2)))
+	capacity := catalog.BurstCapacity{SlotCount: uint64(settings.Workers * settings.Slots), RPS: uint64(capacityRPS)}
+	maxBurst := capacity.CountTimelyRequests(time.Duration(deadlineMS) * time.Millisecond)
 	return &config.TenantsFile{Tenants: []config.Tenant{
 		{Name: "acme", Contracts: []config.Contract{{
 			Model:      settings.Model,
-			FloorRPS:   uint32(min(defaultFloorRPS, max(1, settings.Workers*settings.getCapacityRPS()/2))),
+			FloorRPS:   floorRPS,
+			Burst:      uint32(min(int64(catalog.GetDefaultBurst(floorRPS)), maxBurst)),
 			DeadlineMS: uint32(deadlineMS),
 		}}},
 		{Name: "hobby"},
