@@ -21,10 +21,6 @@ func assertNoPromiseFails(path string) func(*testing.T) {
 	}
 }
 
-func getBugScenarioPath(name string) string {
-	return "test/faults/testdata/knownbugs/" + name + ".yaml"
-}
-
 func TestChangingRouteToTheGuardsCausesNoFalseShortfall(t *testing.T) {
 	knownbug.ExpectIntermittentFailure(t, "on 3 busy cores", func(t *testing.T) {
 		runBench(t, filepath.Join("testdata", "knownbugs", "changing-route.yaml")).assertOnlyThesePromisesMayFail("P7")
