@@ -66,13 +66,13 @@ func (l *controlLeadership) run() {
 	var checkpoints catalog.CheckpointWriter
 	for l.ctx.Err() == nil {
 		before := node.GetCatalog()
-		medianWall, clockStep := node.time.steer(before)
+		medianWall, clockStep, correction := node.time.steer(before)
 		if node.Now() == 0 {
 			time.Sleep(control.UrgentStepInterval)
 			continue
 		}
 		l.mutex.Lock()
-		l.sequencer.WallTime, l.sequencer.ClockStep = medianWall, clockStep
+		l.sequencer.WallTime, l.sequencer.ClockStep, l.sequencer.ClockCorrection = medianWall, clockStep, correction
 		change, err := l.sequencer.BeginStep(node.time.getMonotonic(), node.Now(), call.actor, call.command)
 		l.mutex.Unlock()
 

@@ -49,11 +49,12 @@ func (t *clusterTime) advanceTo(passed protocol.Time) {
 	t.clock.AdvanceTo(t.getMonotonic(), passed)
 }
 
-func (t *clusterTime) steer(current *catalog.Catalog) (medianWall protocol.Time, step time.Duration) {
+func (t *clusterTime) steer(current *catalog.Catalog) (medianWall protocol.Time, step, correction time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	monotonic, wall := t.readClocks()
-	return t.clock.SteerToMedian(monotonic, wall, control.CountVoters(current), current.Time)
+	medianWall, step = t.clock.SteerToMedian(monotonic, wall, control.CountVoters(current), current.Time)
+	return medianWall, step, t.clock.TakeCorrection()
 }
 
 // GetWallOffset returns this guard's wall clock minus cluster time, or 0 while cluster time is unknown.

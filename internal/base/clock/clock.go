@@ -16,7 +16,7 @@ const (
 	// stepThreshold is how far behind the median cluster time may be before it steps forward.
 	stepThreshold = time.Second
 	// A correction of up to maxStagedCorrection is made at 1/stageDivisor of the elapsed time, and by at most
-	// maxStage at once, since a step ages every open request by its size. A larger one would last for hours, so it
+	// maxStage at once, since the nodes learn of it at different times. A larger one would last for hours, so it
 	// is a single step, which the catalog logs and ages exclude.
 	maxStagedCorrection = 30 * time.Minute
 	stageDivisor        = 4
@@ -34,6 +34,16 @@ type Clock struct {
 	offset atomic.Int64 // cluster time minus monotonic time, in microseconds; 0 until synchronized
 	// stepPendingFor is how long Steer has seen a correction above maxStagedCorrection without an interruption.
 	stepPendingFor time.Duration
+	// pendingCorrection is the result of the next TakeCorrection.
+	pendingCorrection time.Duration
+}
+
+// TakeCorrection returns by how much Steer has moved the clock since the previous call, which the caller logs.
+// It omits the last maxStage of each approach, so that the noise of agreeing clocks is not logged.
+func (c *Clock) TakeCorrection() time.Duration {
+	correction := c.pendingCorrection
+	c.pendingCorrection = 0
+	return correction
 }
 
 // Now returns the cluster time at a monotonic reading, or 0 if the clock is not synchronized.
@@ -84,6 +94,7 @@ func (c *Clock) Steer(
 	} else {
 		c.stepPendingFor += elapsed
 	}
+	previous := now
 	switch {
 	case now == 0:
 		now, c.stepPendingFor = lower, 0
@@ -94,6 +105,9 @@ func (c *Clock) Steer(
 		now = now.Add(min(elapsed/stageDivisor, maxStage))
 	default:
 		now = now.Add(min(max(correction, -elapsed/slewDivisor), elapsed/slewDivisor))
+	}
+	if previous != 0 && correction.Abs() > maxStage {
+		c.pendingCorrection += max(now, minimum).Sub(max(previous, minimum))
 	}
 	c.offset.Store(int64(max(now, minimum).Add(-monotonic)))
 	return step

@@ -213,10 +213,11 @@ func (r *countReporter) countLateResponse(request *Request) {
 	}
 }
 
-// getTimeSinceArrival returns the time from the arrival of request until end, without the online steps of cluster time.
-// It includes the request's HandshakeWait.
+// getTimeSinceArrival returns the real time from the arrival of request until end. It includes its HandshakeWait.
 func (r *countReporter) getTimeSinceArrival(request *Request, end protocol.Time) time.Duration {
-	return end.Sub(r.catalog.Clocks.ShiftTime(request.Attempt.Arrival, end)) + request.HandshakeWait
+	clocks, arrival := &r.catalog.Clocks, request.Attempt.Arrival
+	corrections := clocks.SumCorrections(arrival.Add(request.InputAge), end) // InputAge is real time already.
+	return end.Sub(clocks.ShiftTime(arrival, end)) - corrections + request.HandshakeWait
 }
 
 // holdWindowOpen keeps the next closeWindows from counting the window of an undecided attempt.

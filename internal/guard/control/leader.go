@@ -30,6 +30,8 @@ type Command func(current *catalog.Catalog, change *catalog.Change) error
 type Leader struct {
 	// ClockStep is the step of cluster time that the next change makes. The caller sets it before each Step.
 	ClockStep time.Duration
+	// ClockCorrection is the gradual correction that the time of the next Step includes. The caller sets it likewise.
+	ClockCorrection time.Duration
 	// WallTime is the median of the guards' wall clocks before the step. If it is 0, cluster time replaces it.
 	WallTime protocol.Time
 	// RunUnlocked runs the parts of a Step that use only the catalog and the change, and that grow with the contracts.
@@ -128,7 +130,7 @@ func (l *Leader) Step(
 		),
 		LastWorkerID: current.LastWorkerID,
 	}
-	current.RecordClocks(&base, l.WallTime, sinceLastChange, l.ClockStep)
+	current.RecordClocks(&base, l.WallTime, sinceLastChange, l.ClockStep, l.ClockCorrection)
 	change := base
 	var leaseLimits []catalog.PendingDecrease
 	var err error

@@ -34,10 +34,10 @@ func (l *Leader) shiftArrivals(request *Request) bool {
 	return true
 }
 
-// excludeSteps makes the latency of a ticket's outcome exclude the steps of cluster time since its arrival.
+// excludeSteps makes the latency of a ticket's outcome exclude the steps and corrections of cluster time since arrival.
 func (s *stepState) excludeSteps(outcome *protocol.Outcome, arrival protocol.Time) {
-	outcome.SkippedTime = s.shiftTime(arrival).Sub(arrival)
-	if outcome.FirstContentTime != 0 {
-		outcome.FirstContentTime = s.shiftTime(outcome.FirstContentTime)
+	outcome.SkippedTime = s.catalog.Clocks.GetSkippedTime(arrival, s.now)
+	if content := outcome.FirstContentTime; content != 0 {
+		outcome.FirstContentTime = content.Add(s.catalog.Clocks.GetSkippedTime(content, s.now))
 	}
 }

@@ -17,7 +17,7 @@ func (f *fixture) runWithClocks(duration time.Duration) {
 	for range duration / shard.IdleTickInterval {
 		f.now = f.now.Add(shard.IdleTickInterval)
 		change := catalog.Change{Time: f.now, Elapsed: f.catalog.Elapsed + shard.IdleTickInterval}
-		f.catalog.RecordClocks(&change, f.now, shard.IdleTickInterval, 0)
+		f.catalog.RecordClocks(&change, f.now, shard.IdleTickInterval, 0, 0)
 		f.changeCatalog(change)
 		f.step(nil)
 	}
@@ -57,7 +57,7 @@ func TestOnlineStepAgesNoAttemptOrLatency(t *testing.T) {
 
 	f.now = f.now.Add(step)
 	change := catalog.Change{Time: f.now, Elapsed: f.catalog.Elapsed}
-	f.catalog.RecordClocks(&change, f.now, 0, step)
+	f.catalog.RecordClocks(&change, f.now, 0, step, 0)
 	f.changeCatalog(change)
 	admitted := f.send(1, protocol.ShardRequest{Attempts: []protocol.Attempt{inFlight}})[0]
 	require.Equal(t, protocol.Assured, admitted.Class)
@@ -70,4 +70,33 @@ func TestOnlineStepAgesNoAttemptOrLatency(t *testing.T) {
 	require.Equal(t, protocol.CodeNone, closed.Outcome.Cause)
 	require.Equal(t, open.Window, closed.Window)
 	require.Less(t, closed.LoggedLatency, time.Second)
+}
+
+// runWithCorrections is runWithClocks while cluster time runs 25% fast.
+func (f *fixture) runWithCorrections(duration time.Duration) {
+	const correction = shard.IdleTickInterval / 4
+	for range duration / shard.IdleTickInterval {
+		f.now = f.now.Add(shard.IdleTickInterval + correction)
+		change := catalog.Change{ClusterVersion: 1, Time: f.now, Elapsed: f.catalog.Elapsed + shard.IdleTickInterval}
+		f.catalog.RecordClocks(&change, f.now, shard.IdleTickInterval, 0, correction)
+		f.changeCatalog(change)
+		f.send(1, protocol.ShardRequest{})
+	}
+}
+
+func TestCorrectionsOfClusterTimeAgeNoTicketOrLatency(t *testing.T) {
+	const timeout = 20 * time.Second
+	f := newFixture(t, 2)
+	f.changeCatalog(catalog.Change{ClusterVersion: 1, Time: f.now, Settings: []catalog.Settings{
+		{RequestTimeout: timeout, QueueTimeout: time.Second, RequestIDRetention: time.Hour}}})
+	completed := f.admit(1, "completed")
+	f.admit(1, "open")
+	f.runWithCorrections(timeout - time.Second)
+	closed := f.send(1, protocol.ShardRequest{Reports: []protocol.Report{{Handle: completed.Handle,
+		Ticket: completed.Decision, Assignment: completed.Assignment.ID, Kind: protocol.ReportFinished}}})[0]
+	require.Equal(t, protocol.CodeNone, closed.Outcome.Cause)
+	require.InDelta(t, (timeout - time.Second).Seconds(), closed.LoggedLatency.Seconds(), 0.1)
+	require.Equal(t, protocol.StateAssigned, f.query(2, protocol.QueryLookup, "open").State)
+	f.runWithCorrections(2 * time.Second)
+	require.Equal(t, protocol.CodeTimeout, f.query(3, protocol.QueryLookup, "open").Outcome.Cause)
 }

@@ -20,7 +20,7 @@ func (s *stepState) getTimeLeft(state *ledger.Ticket) time.Duration {
 	return s.catalog.Settings.RequestTimeout - s.getAge(state.Arrival)
 }
 
-// getAge returns the cluster time since start, without its recent steps.
+// getAge returns the cluster time since start, without its recent steps and its corrections.
 func (s *stepState) getAge(start protocol.Time) time.Duration {
 	return s.catalog.Clocks.GetAge(start, s.now)
 }

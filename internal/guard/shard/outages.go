@@ -36,7 +36,7 @@ func (o *outageTracker) recordStep(current *ledger.Ledger, previousTime protocol
 		o.gatewayHeardAt = step.elapsed - step.now.Sub(current.GatewayHeardAt)
 		o.unreachableAt = step.elapsed - step.now.Sub(current.GatewaysResumedAt)
 		silenceStart := current.GatewaysResumedAt.Add(-ledgerstate.MaxGatewaySilence)
-		if step.catalog.Clocks.GetAge(silenceStart, current.GatewaysResumedAt) == ledgerstate.MaxGatewaySilence {
+		if step.catalog.Clocks.SumSteps(silenceStart, current.GatewaysResumedAt) == 0 {
 			o.outcomeGraceEnd = o.unreachableAt + maxOutcomeGrace
 		}
 	}

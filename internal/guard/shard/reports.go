@@ -77,7 +77,7 @@ func (h *reportHandler) handleStopReply(reply *protocol.StopReply) {
 		open.recordWorkerReport()
 		outcome := reply.Outcome
 		if reply.FirstTokenAge > 0 { // A gateway that passed the token on later says so in its Counts.
-			outcome.FirstContentTime = h.step.now.Add(-reply.FirstTokenAge)
+			outcome.FirstContentTime = h.step.catalog.Clocks.SubtractAge(h.step.now, reply.FirstTokenAge)
 		}
 		h.finishOrRequeueTicket(open, &outcome)
 	case protocol.JobRejected:

@@ -212,7 +212,8 @@ func (c *Collector) countOverdueTickets(state *ledger.Ledger, clocks *catalog.Cl
 		if ticket.ID == 0 || !ticket.Conforming {
 			continue
 		}
-		age, contract := state.Time.Sub(clocks.ShiftTime(ticket.Arrival, state.Time)), c.findTicketContract(state, ticket)
+		age := state.Time.Sub(ticket.Arrival) - clocks.GetSkippedTime(ticket.Arrival, state.Time)
+		contract := c.findTicketContract(state, ticket)
 		if contract == nil || age <= contract.Deadline {
 			continue
 		}

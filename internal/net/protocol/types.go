@@ -229,7 +229,7 @@ type Outcome struct {
 	// FirstContentTime is when the reporting gateway passed a stream's first token to its client, or 0. In a
 	// worker's report, the leader sets it from StopReply.FirstTokenAge.
 	FirstContentTime Time
-	// SkippedTime is the sum of the online steps of cluster time while the ticket was open. Only the leader sets it.
+	// SkippedTime sums the online steps and the corrections of cluster time since the arrival. Only the leader sets it.
 	SkippedTime time.Duration
 }
 

@@ -216,6 +216,11 @@ func (h *Change) Code(c *codec.Coder) {
 	} else if c.IsDecoding() {
 		h.FutureEdits = nil
 	}
+	if h.ClusterVersion >= correctionsVersion {
+		codec.Slice(c, &h.Clocks.Corrections)
+	} else if c.IsDecoding() {
+		h.Clocks.Corrections = nil
+	}
 }
 
 // Catalog is the control state after some change. The zero value is empty.

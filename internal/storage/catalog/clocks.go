@@ -50,10 +50,12 @@ func (s *ClockStep) Code(c *codec.Coder) {
 	codec.Flags(c, &s.IsOnline)
 }
 
-// Clocks is the recent history of the clocks. Both lists ascend.
+// Clocks is the recent history of the clocks. Each list ascends.
 type Clocks struct {
 	Periods []ClockPeriod
 	Steps   []ClockStep
+	// Corrections is coded by Change, from correctionsVersion.
+	Corrections []CorrectionPoint
 }
 
 // Code implements codec.Codable.
@@ -62,13 +64,23 @@ func (k *Clocks) Code(c *codec.Coder) {
 	codec.Slice(c, &k.Steps)
 }
 
-// GetAge returns the time from start to now, without the steps between them.
+// GetAge returns the time from start to now, without the steps and the corrections between them.
 func (k *Clocks) GetAge(start, now protocol.Time) time.Duration {
-	age := now.Sub(start)
+	return max(now.Sub(start)-k.SumSteps(start, now)-k.SumCorrections(start, now), 0)
+}
+
+// SumSteps returns the part of the time from start to now that cluster time skipped.
+func (k *Clocks) SumSteps(start, now protocol.Time) (sum time.Duration) {
 	for _, step := range k.Steps {
-		age -= max(min(step.To, now).Sub(max(step.From, start)), 0)
+		sum += max(min(step.To, now).Sub(max(step.From, start)), 0)
 	}
-	return max(age, 0)
+	return sum
+}
+
+// GetSkippedTime returns the part of the time from start to now in which no real time has passed: the online steps
+// and the corrections. A latency excludes it.
+func (k *Clocks) GetSkippedTime(start, now protocol.Time) time.Duration {
+	return k.ShiftTime(start, now).Sub(start) + k.SumCorrections(start, now)
 }
 
 // ShiftTime returns instant plus the online steps between it and now, so that the result has the same age without them.
@@ -94,9 +106,13 @@ func (c *Catalog) GetTimeBounds() (earliest, latest protocol.Time) {
 
 // RecordClocks sets change.Clocks if the readings of change alter the history. wall is the median of the guards'
 // wall clocks, or 0, and sinceLastChange is the monotonic time since the leader applied c. onlineStep is
-// the step of cluster time that change.Time includes, or 0.
-func (c *Catalog) RecordClocks(change *Change, wall protocol.Time, sinceLastChange, onlineStep time.Duration) {
-	next := Clocks{Periods: slices.Clone(c.Clocks.Periods), Steps: slices.Clone(c.Clocks.Steps)}
+// the step of cluster time that change.Time includes, or 0, and correction is its gradual correction.
+func (c *Catalog) RecordClocks(
+	change *Change,
+	wall protocol.Time,
+	sinceLastChange, onlineStep, correction time.Duration,
+) {
+	next := Clocks{slices.Clone(c.Clocks.Periods), slices.Clone(c.Clocks.Steps), c.Clocks.Corrections}
 	retention := c.Settings.RequestIDRetention
 	if len(next.Periods) == 0 && c.Time != 0 { // The log is new, or that of an earlier release.
 		next.addReading(c.Time, c.Elapsed, retention)
@@ -116,11 +132,16 @@ func (c *Catalog) RecordClocks(change *Change, wall protocol.Time, sinceLastChan
 	if onlineStep != 0 {
 		next.Steps = append(next.Steps, ClockStep{From: beforeStep, To: change.Time, IsOnline: true})
 	}
+	correction = correction.Truncate(time.Microsecond)
+	isCorrected := correction != 0 && c.ClusterVersion >= correctionsVersion && c.Time != 0 && change.Time > c.Time
+	if isCorrected {
+		next.addCorrection(c.Time, change.Time, correction)
+	}
 	for len(next.Steps) > maxClockSteps ||
 		len(next.Steps) > 0 && c.exceedsEveryTimeout(next.GetAge(next.Steps[0].To, change.Time)) {
 		next.Steps = next.Steps[1:]
 	}
-	if !slices.Equal(next.Periods, c.Clocks.Periods) || !slices.Equal(next.Steps, c.Clocks.Steps) {
+	if isCorrected || !slices.Equal(next.Periods, c.Clocks.Periods) || !slices.Equal(next.Steps, c.Clocks.Steps) {
 		change.Clocks = next
 	}
 }

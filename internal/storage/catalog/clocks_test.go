@@ -18,28 +18,18 @@ const clocksStart = protocol.Time(1_800_000_000e6)
 // advanceClocks returns the catalog after elapsed, at which cluster time is now, from its encoded change and snapshot.
 func advanceClocks(t *testing.T, current *Catalog, elapsed time.Duration, now, wall protocol.Time) *Catalog {
 	change := Change{Time: now, Elapsed: current.Elapsed + elapsed}
-	current.RecordClocks(&change, wall, elapsed, 0)
+	current.RecordClocks(&change, wall, elapsed, 0, 0)
+	return applyEncodedChange(t, current, change)
+}
+
+// applyEncodedChange returns the catalog after change, from the encodings of change and of the resulting snapshot.
+func applyEncodedChange(t *testing.T, current *Catalog, change Change) *Catalog {
+	change.ClusterVersion = current.ClusterVersion
 	next, err := current.ApplyEncoded(codec.Append(nil, &change))
 	require.NoError(t, err)
 	next, err = new(Catalog).ApplyEncoded(codec.Append(nil, next.Snapshot()))
 	require.NoError(t, err)
 	return next
-}
-
-func TestTicketsDoNotAgeFasterWhileClusterTimeCatchesUp(t *testing.T) {
-	knownbug.ExpectFailure(t, "the age of a ticket", func(t *testing.T) {
-		const interval, duration, wallLead = 40 * time.Millisecond, time.Minute, 20 * time.Minute
-		var leader clock.Clock
-		leader.Steer(0, 0, []protocol.Time{clocksStart}, 0)
-		current := &Catalog{Time: clocksStart, Settings: DefaultSettings, ClusterVersion: codec.NewestClusterVersion}
-		for monotonic := interval; monotonic <= duration; monotonic += interval {
-			wall := clocksStart.Add(monotonic + wallLead)
-			leader.Steer(monotonic, interval, []protocol.Time{wall}, 0)
-			current = advanceClocks(t, current, interval, leader.Now(monotonic), wall)
-		}
-		require.InDelta(t, duration.Seconds(), current.Clocks.GetAge(clocksStart, current.Time).Seconds(), 1,
-			"the age of a ticket")
-	})
 }
 
 func TestClusterTimeReturnsOnceAWrongStepOfTheClocksIsReverted(t *testing.T) {
@@ -105,7 +95,7 @@ func TestSteadyClocksChangeNothingWithinAPeriod(t *testing.T) {
 	current := &Catalog{Time: clocksStart, Settings: DefaultSettings}
 	current = advanceClocks(t, current, time.Second, clocksStart.Add(time.Second), 0)
 	change := Change{Time: clocksStart.Add(time.Hour), Elapsed: time.Hour}
-	current.RecordClocks(&change, change.Time, time.Hour-time.Second, 0)
+	current.RecordClocks(&change, change.Time, time.Hour-time.Second, 0, 0)
 	require.Zero(t, change.Clocks)
 }
 

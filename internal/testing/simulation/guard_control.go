@@ -74,6 +74,7 @@ func (l *controlLeadership) startStep() {
 		control.CountVoters(l.Catalog.Get()),
 		l.Catalog.Get().Time,
 	)
+	l.sequencer.ClockCorrection = l.clock.TakeCorrection()
 	if l.readClusterTime() == 0 {
 		l.timer.reset(control.UrgentStepInterval)
 		return
