@@ -122,7 +122,8 @@ func (c *checker) checkCredits(t *ticket, h *history, e *Execution) {
 			isGatewayFaulty := c.faults.mayAffect(a.Gateway, a.Sent, credit.Time)
 			isServed = isServed || a.State == "completed" && a.OutputDigest == e.OutputDigest &&
 				(!isGatewayFaulty || a.Sent.After(credit.Time.Add(c.Plan.Tolerance)))
-			mayBeLost = mayBeLost || isGatewayFaulty || c.faults.mayHaveCrashed(e.Worker, e.Start, credit.Time)
+			// Every request has a key, so another gateway can deliver a result that its worker still has.
+			mayBeLost = mayBeLost || c.faults.mayHaveCrashed(e.Worker, e.Start, credit.Time)
 		}
 	}
 	isValid := len(t.credits) == 0 && !isToldLost || len(t.credits) == 1 && mayBeLost && !isServed &&

@@ -39,6 +39,14 @@ func (a *Attempt) getServiceTime() time.Duration {
 	return a.Prefill + time.Duration(a.OutputTokens)*getTokenTime(a.Model)
 }
 
+// checkPreemption checks that a ticket which the log calls conforming is not preempted while capacity covers the floors.
+func (c *checker) checkPreemption(t *ticket) {
+	if bounds := c.getCapacityBounds(t.admit.Model, t.admit.Time, t.outcome.Time); t.admit.Conforming &&
+		bounds.minimum >= bounds.floorSum {
+		c.expect("P7 no conforming request is preempted", t.outcome.Code != "preempted", t.admit, t.outcome)
+	}
+}
+
 // checkDeadlines checks P7 by the client's clock, from before the connection is made.
 // An asynchronous request ends at its logged outcome.
 func (c *checker) checkDeadlines() {

@@ -194,6 +194,7 @@ func (c *checker) checkOutcome(t *ticket, h *history) {
 			outcome,
 		)
 	}
+	c.checkPreemption(t)
 	var execution Execution
 	if len(h.executions) > 0 {
 		execution = *h.executions[0]

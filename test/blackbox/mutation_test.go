@@ -142,6 +142,7 @@ var mutations = map[string]func(*Record){
 	"P6 report":              func(r *Record) { r.Summary.Contracts = nil },
 	"P6 audit verify":        func(r *Record) { r.Summary.CommandErrors = map[string]string{"verify": "exit status 1"} },
 	"P7":                     func(r *Record) { r.Plan.Deadline = 30 * time.Millisecond },
+	"P7 no conforming":       mutateAudit("outcome", func(r *AuditRecord) { r.Code = "preempted" }),
 	"P8":                     delayAdmissionsFromFirstFault,
 	"P9 another tenant's":    mutateAttempts(func(a *Attempt) { a.State = "running" }),
 	"P9 a response":          mutateAttempts(func(a *Attempt) { a.Content = "other/r/1?" }),

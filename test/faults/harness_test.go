@@ -4,7 +4,6 @@ package faults
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -27,12 +26,12 @@ import (
 // clusterCount is the default number of clusters that run at once. Three fit on two cores.
 const clusterCount = "3"
 
-// These limit the output of a failed test. The flag -output keeps everything.
+// These limit the output of a failed test. Its directory keeps everything.
 const maxLoggedLines, maxViolationRunes = 30, 500
 
 var (
 	runLongScenarios = flag.Bool("long", false, "also run the scenarios that are too long or too large for CI")
-	outputDirectory  = flag.String("output", "", "keep each run's files in this `directory`")
+	outputDirectory  = flag.String("output", "", "also keep the files of passed runs, in this `directory`")
 )
 
 // TestMain lets the test binary stand in for floorguard, which bench runs again for nodes and generators.
@@ -79,7 +78,7 @@ func runBench(t *testing.T, path string) *scenarioRun {
 
 // executeBench runs a scenario, and requires only a report. commandPrefix is a command that runs its arguments.
 func executeBench(t *testing.T, path string, commandPrefix ...string) *scenarioRun {
-	run := &scenarioRun{t: t, directory: filepath.Join(cmp.Or(*outputDirectory, t.TempDir()), t.Name())}
+	run := &scenarioRun{t: t, directory: filepath.Join(createOutputDirectory(t), t.Name())}
 	var progress bytes.Buffer
 	arguments := slices.Concat(commandPrefix,
 		[]string{os.Args[0], "bench", "--json", "--output", run.directory, "--scenario", path})
@@ -97,18 +96,35 @@ func executeBench(t *testing.T, path string, commandPrefix ...string) *scenarioR
 	return run
 }
 
+// createOutputDirectory returns -output, or else a temporary directory that is deleted unless the test fails.
+func createOutputDirectory(t *testing.T) string {
+	if *outputDirectory != "" {
+		return *outputDirectory
+	}
+	directory, err := os.MkdirTemp("", "floorguard-faults-")
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		if !t.Failed() {
+			assert.NoError(t, os.RemoveAll(directory))
+		}
+	})
+	return directory
+}
+
 // assertValid allows a late generator, which voids only the promises on latency.
 func (r *scenarioRun) assertValid() {
 	isLag := func(reason string) bool { return strings.Contains(reason, "max_lag") }
 	assert.Empty(r.t, slices.DeleteFunc(slices.Clone(r.VoidReasons), isLag))
 }
 
-// summarizeFailure returns the answers, the reasons for a void run, and the first violations of each failed promise.
+// summarizeFailure returns the answers, the reasons for a void run, and the first violations of each broken rule.
 func (r *scenarioRun) summarizeFailure() string {
-	summary := fmt.Sprintf("%s: answers: %v; void: %q", r.t.Name(), r.Answers, r.VoidReasons)
+	summary := fmt.Sprintf("%s: answers: %v; void: %q", r.directory, r.Answers, r.VoidReasons)
 	for _, promise := range r.Promises {
 		if promise.Verdict == checker.VerdictFail {
-			summary += fmt.Sprintf("\n%s failed: %.*s", promise.ID, maxViolationRunes, fmt.Sprintf("%+v", promise.Violations))
+			for _, violation := range promise.Violations {
+				summary += fmt.Sprintf("\n%s failed: %.*s", promise.ID, maxViolationRunes, fmt.Sprintf("%+v", violation))
+			}
 		}
 	}
 	return summary
@@ -154,6 +170,20 @@ func (r *scenarioRun) assertGuardsLogged(texts ...string) {
 func (r *scenarioRun) assertAnswered(answers ...string) {
 	for _, answer := range answers {
 		assert.Positive(r.t, r.Answers[answer], "no attempt got %q: %v", answer, r.Answers)
+	}
+}
+
+// assertUnavailableInTime requires guard_unavailable, mostly within decision_timeout. A stall of the host makes a few
+// such answers late, and a wrong timeout all.
+func (r *scenarioRun) assertUnavailableInTime() {
+	const answer = "503 guard_unavailable"
+	r.assertAnswered(answer)
+	for _, promise := range r.Promises {
+		for _, violation := range promise.Violations {
+			if violation.Rule == "late_decision" {
+				assert.Less(r.t, violation.Count, r.Answers[answer]/2, "%v", violation.Examples)
+			}
+		}
 	}
 }
 

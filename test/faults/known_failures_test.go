@@ -14,7 +14,7 @@ func TestFloorDoesNotMultiplyByTheGatewayCount(t *testing.T) {
 }
 
 func TestCutOffGatewaysDoNotAdmitByThemselves(t *testing.T) {
-	runScenario(t, "gateways-cut-off").assertAnswered("503 guard_unavailable")
+	runScenario(t, "gateways-cut-off").assertUnavailableInTime()
 }
 
 func TestSlotsDoNotLeak(t *testing.T) {

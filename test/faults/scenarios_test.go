@@ -33,7 +33,7 @@ func TestEmptyAndOldDisksCatchUp(t *testing.T) {
 }
 
 func TestMajorityIsLostAndRestored(t *testing.T) {
-	runScenario(t, "majority-lost").assertAnswered("503 guard_unavailable")
+	runScenario(t, "majority-lost").assertUnavailableInTime()
 }
 
 func TestCapacityAtAndBelowTheFloors(t *testing.T) {

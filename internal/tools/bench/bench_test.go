@@ -27,7 +27,7 @@ import (
 const testScenario = `
 cluster: {gateways: 2, workers: 2, slots: 8, capacity_rps: 100, service_time_ms: 5}
 client: {generators: 2}
-limits: {max_lag: 10s, clock_tolerance: 5s}
+limits: {max_lag: 10s, decision_timeout: 1m, clock_tolerance: 5s}
 tenants:
   - {name: assured, floor_rps: 20, rate_rps: 20, deadline_ms: 60000, arrivals: {process: uniform}, shares: {stream: 0.3, async: 0.3, probe: 0.3}}
   - {name: other, rate_rps: 20, arrivals: {process: uniform}}

@@ -123,6 +123,9 @@ type aggregate struct {
 	checked map[string]int64
 	// addedLatencies holds the sorted added latencies of assured requests, by second since the start.
 	addedLatencies [][]uint32
+	// maxLags holds the highest send lag of the attempts that were scheduled in each second since the start.
+	maxLags       []uint32
+	slowDecisions []slowDecision
 }
 
 func newAggregate(e *runData) *aggregate {
@@ -133,6 +136,7 @@ func newAggregate(e *runData) *aggregate {
 		windows: make(map[windowKey]*windowAggregate),
 		answers: make(map[answer]int64),
 		checked: make(map[string]int64),
+		maxLags: make([]uint32, (e.run.GetEnd()-e.run.Start)/history.Second+1),
 	}
 }
 
@@ -155,12 +159,14 @@ func (t *aggregate) sumCounter(counter counter) (sum int64) {
 	return sum
 }
 
-// reportViolation counts violations of a rule in the phase of a time, and keeps the earliest descriptions.
+// reportViolation counts violations of a rule in the phase of a time, logs their description, and keeps
+// the earliest descriptions.
 func (t *aggregate) reportViolation(rule rule, at int64, count int, format string, arguments ...any) {
 	t.getPhase(at).violations[rule] += int64(count)
+	text := fmt.Sprintf("at %.3f s: ", float64(at-t.run.Start)/float64(history.Second)) + fmt.Sprintf(format, arguments...)
+	t.violationLog.writeLine(rule, text)
 	if examples := t.examples[rule]; len(examples) < maxExamples || at <= examples[maxExamples-1].Time {
-		offset := float64(at-t.run.Start) / float64(history.Second)
-		t.addExamples(rule, example{at, fmt.Sprintf("at %.3f s: ", offset) + fmt.Sprintf(format, arguments...)})
+		t.addExamples(rule, example{at, text})
 	}
 }
 
@@ -212,6 +218,10 @@ func (t *aggregate) merge(part *aggregate) {
 		target.unknown += source.unknown
 		target.addRefusal(source.firstRefusal)
 	}
+	for index, lag := range part.maxLags {
+		t.maxLags[index] = max(t.maxLags[index], lag)
+	}
+	t.slowDecisions = append(t.slowDecisions, part.slowDecisions...)
 	for answer, count := range part.answers {
 		t.answers[answer] += count
 	}

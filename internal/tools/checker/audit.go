@@ -3,6 +3,7 @@ package checker
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/floorguard/floorguard/internal/tools/checker/history"
 )
@@ -99,6 +100,13 @@ func (t *aggregate) checkCompletionsRan(r *request) {
 	}
 }
 
+// getMinBilledTimeoutAge returns the age from which a timeout may be billed: a stream must still generate in the last
+// eighth, at most 5 s, of request_timeout.
+func (t *aggregate) getMinBilledTimeoutAge() int64 {
+	limits := &t.run.Limits
+	return (limits.RequestTimeout - min(limits.RequestTimeout/8, 5*time.Second) - limits.ClockTolerance).Microseconds()
+}
+
 func (t *aggregate) checkBill(r *request, ticket *ticket) {
 	outcome := ticket.outcome
 	if outcome.Billed {
@@ -110,6 +118,9 @@ func (t *aggregate) checkBill(r *request, ticket *ticket) {
 	}
 	completed := outcome.State == history.StateCompleted
 	switch {
+	case outcome.Code == history.CodeTimeout && outcome.Billed && outcome.Time < r.start+t.getMinBilledTimeoutAge():
+		t.reportRequest(ruleWrongBill, r, "it was billed for a timeout after %d ms; request_timeout is %s",
+			(outcome.Time-r.start)/1000, t.run.Limits.RequestTimeout)
 	case outcome.Code.IsBilledOnDelivery(), outcome.Code == history.CodeTimeout && outcome.Billed:
 		t.checkPartialBill(r, ticket)
 	case outcome.Billed != completed:

@@ -37,10 +37,13 @@ type runData struct {
 	credits       map[uint64][]history.AuditEvent // by ticket
 	hasAudit      bool
 	hasExecutions bool
+	// violationLog is nil until the packs are open.
+	violationLog *violationLog
 }
 
-// Check verifies the run in directory. For records that are in no pack, it needs temporary space there
-// of about 55 bytes a request. An error means that the files are unusable, not that a promise is broken.
+// Check verifies the run in directory, and writes history.ReportFile and history.ViolationsFile there. For records
+// that are in no pack, it needs temporary space there of about 55 bytes a request. An error means that the files are
+// unusable, not that a promise is broken.
 func Check(ctx context.Context, directory string) (*Report, error) {
 	return checkInPartitions(ctx, directory, maxPartitionBits)
 }
@@ -56,6 +59,10 @@ func checkInPartitions(ctx context.Context, directory string, partitionBits int)
 	if err := packs.openPacks(ctx); err != nil {
 		return nil, err
 	}
+	if e.violationLog, err = createViolationLog(filepath.Join(directory, history.ViolationsFile)); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, e.violationLog.close()) }()
 	total := newAggregate(e)
 	if err := packs.applySummaries(total); err != nil {
 		return nil, err
@@ -75,10 +82,11 @@ func checkInPartitions(ctx context.Context, directory string, partitionBits int)
 	total.checkUsage()
 	total.checkReplay()
 	total.checkDeadlines(report)
+	total.checkDecisionTimes()
 	total.checkLearnerBudget()
 	total.checkCPUSaturation()
 	total.fillReport(report)
-	return report, nil
+	return report, history.WriteJSON(filepath.Join(directory, history.ReportFile), report)
 }
 
 func readRunData(directory string) (*runData, error) {

@@ -99,9 +99,30 @@ func TestHistoriesWithinThePromisesPass(t *testing.T) {
 			f.addFault("worker-1", "worker", history.EffectCrash, 5.024, 6)
 			addLostResult(f)
 		},
-		"a gateway dies before it confirms a delivery": func(f *fixture, _ *records) {
+		"a gateway dies before it confirms a delivery, and the worker too": func(f *fixture, _ *records) {
 			f.addFault("gateway-1", "gateway", history.EffectCrash, 5.03, 6)
+			f.addFault("worker-1", "worker", history.EffectCrash, 5.03, 6)
 			addCredit(f.addCompletion(hobby, getTime(5), false))
+		},
+		"a gateway dies before it confirms a delivery without a key": func(f *fixture, _ *records) {
+			f.addFault("gateway-1", "gateway", history.EffectCrash, 5.03, 6)
+			addCredit(f.makeKeyless(f.addCompletion(hobby, getTime(5), false)))
+		},
+		"a conforming request is preempted in a shortfall": func(f *fixture, _ *records) {
+			f.addShortfall()
+			preemptLongRequest(f.addCompletion(acme, getTime(8), true))
+		},
+		"guard_unavailable takes 1.05 s": func(f *fixture, _ *records) { addUnavailable(f, hobby, 1050*millisecond) },
+		"a paused gateway answers late": func(f *fixture, _ *records) {
+			f.addFault("gateway-1", "gateway", history.EffectUnreachable, 5.5, 7)
+			addUnavailable(f, hobby, 2*history.Second)
+		},
+		"a lagging generator reads an answer late": func(f *fixture, _ *records) {
+			addUnavailable(f, hobby, 1090*millisecond)
+			f.addRefusal(hobby, getTime(6), history.CodeOverloaded).attempts[0].Lag = 40_000
+		},
+		"a stream is billed for a timeout in the last 5 s": func(f *fixture, _ *records) {
+			addBilledTimeout(f, 55*history.Second)
 		},
 		"a result expires after its delivery": func(_ *fixture, r *records) {
 			addFollowUp(r, history.KindSubmit).Code = history.CodeResultExpired

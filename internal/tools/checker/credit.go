@@ -40,7 +40,7 @@ func (t *aggregate) checkCredits(r *request, ticket *ticket) {
 	case hasAttempt(isServed):
 		t.reportRequest(ruleWrongCredit, r, "it was credited, although a client received its result")
 	case !t.mayHaveLostResult(r, ticket, credit.Time):
-		t.reportRequest(ruleLostResult, r, "its result was lost, although its client stayed and no node failed")
+		t.reportRequest(ruleLostResult, r, "it was credited, although no fault or departure can have lost its result")
 	}
 }
 
@@ -74,16 +74,19 @@ func isReceived(attempt *history.Attempt) bool {
 	return attempt.State == history.StateCompleted && attempt.Code == history.CodeNone && attempt.Completion != 0
 }
 
-// mayHaveLostResult reports whether, before end, a node of the ticket failed without a graceful stop, or a client
-// without a key lost its only chance to get the result.
+// mayHaveLostResult reports whether, before end, the ticket's worker failed without a graceful stop, or a client
+// without a key lost its only chance to get the result. With a key, any gateway can fetch it from the worker again.
 func (t *aggregate) mayHaveLostResult(r *request, ticket *ticket, end int64) bool {
 	hasFailed := func(all outages) bool {
 		return slices.ContainsFunc(all, func(o outage) bool { return !o.isGraceful && outages{o}.overlaps(r.start, end) })
 	}
-	return ticket.outcome.Node == history.NoNode || hasFailed(t.timeline.workers[ticket.outcome.Node]) ||
-		slices.ContainsFunc(r.attempts, func(a history.Attempt) bool {
-			isInconclusive := a.Code == history.CodeGuardUnavailable && a.Decision == ticket.id
-			return hasFailed(t.timeline.gateways[a.Gateway]) ||
-				r.isKeyless() && a.Kind == history.KindSubmit && (a.Failure != history.FailureNone || isInconclusive)
-		})
+	if node := ticket.outcome.Node; node != history.NoNode && hasFailed(t.timeline.workers[node]) {
+		return true
+	} else if !r.isKeyless() {
+		return false
+	}
+	submit := &r.attempts[0]
+	hasLeft := submit.Failure == history.FailureDisconnect || submit.Failure == history.FailureTimeout
+	return hasFailed(t.timeline.gateways[submit.Gateway]) || hasLeft && submit.FirstToken == 0 ||
+		submit.Code == history.CodeGuardUnavailable && submit.Decision == ticket.id
 }

@@ -127,6 +127,23 @@ func (t *aggregate) sampleDeadlines(r *request) {
 	}
 }
 
+// checkPreemption checks that no ticket which the audit log calls conforming is preempted while capacity covers the
+// floors. A single one breaks P7, whatever its length.
+func (t *aggregate) checkPreemption(r *request) {
+	for index := range r.tickets {
+		ticket := &r.tickets[index]
+		_, code, end := ticket.getOutcome()
+		if code != history.CodePreempted || ticket.admit == nil || !ticket.admit.Conforming {
+			continue
+		}
+		line := t.modelTimelines[t.run.Tenants[r.key.Tenant].Model]
+		if lower, _ := line.getCapacityBounds(ticket.admit.Time, end); lower >= line.floorSum {
+			t.reportRequest(ruleConformingPreempted, r, "it was conforming, and was preempted %d ms after its admission",
+				(end-ticket.admit.Time)/1000)
+		}
+	}
+}
+
 // isOnFailingMachine reports whether a gateway or worker that held the ticket had an outage between start and end.
 func (t *aggregate) isOnFailingMachine(r *request, ticket *ticket, start, end int64) bool {
 	hasOutage := func(o outages) bool { return o.overlaps(start, end) }
@@ -195,16 +212,17 @@ func markConforming(tenant history.Tenant, samples []deadlineSample, tolerance i
 	}
 }
 
-// computeMeanWork returns the mean work of the samples that started, which stands for that of the others. The work of
-// any single one could be an outlier, and would let the requests that a scheduler starves excuse each other.
-func computeMeanWork(samples []deadlineSample) float64 {
-	var sum, startedCount float64
+// computeMedianWork returns the median work of the samples that started, which stands for that of the others. An
+// outlier would raise the mean, and so let the requests that a scheduler starves excuse each other.
+func computeMedianWork(samples []deadlineSample) uint32 {
+	works := make([]uint32, 0, len(samples))
 	for index := range samples {
 		if work := samples[index].work; work != 0 {
-			sum, startedCount = sum+float64(work), startedCount+1
+			works = append(works, work)
 		}
 	}
-	return sum / max(startedCount, 1)
+	sortDurations(works)
+	return quantile.Get(works, 0.5)
 }
 
 // classifySamples sorts a contract's samples and applies the exclusions that depend on their order.
@@ -219,7 +237,7 @@ func (t *aggregate) classifySamples(tenant history.Tenant, samples []deadlineSam
 	work := tokenBucket{rate: share, depth: share}
 	var second int64
 	var thinHeadroom bool
-	meanWork := computeMeanWork(samples)
+	medianWork := computeMedianWork(samples)
 	for index := range samples {
 		sample := &samples[index]
 		if sample.arrival/history.Second != second {
@@ -231,7 +249,7 @@ func (t *aggregate) classifySamples(tenant history.Tenant, samples []deadlineSam
 			thinHeadroom = 4*float64(lower) < 5*line.exactFloorSum
 		}
 		work.refill(sample.arrival)
-		work.level = max(work.level-cmp.Or(float64(sample.work), meanWork), -work.depth)
+		work.level = max(work.level-float64(cmp.Or(sample.work, medianWork)), -work.depth)
 		switch {
 		case !sample.conforming:
 			sample.exclusion = excludedNotConforming

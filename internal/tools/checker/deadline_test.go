@@ -33,6 +33,11 @@ func TestOneLongRequestExcusesNoRequestThatNeverStarted(t *testing.T) {
 	assert.Equal(t, 50, countCoveredUnstarted(20_000, 3_000_000))
 }
 
+// The outlier raises the mean work above the slot share. The bucket refills in the next 10 requests.
+func TestOneOutlierExcusesUnstartedRequestsForOnlyASecond(t *testing.T) {
+	assert.Equal(t, 40, countCoveredUnstarted(20_000, 100_000_000))
+}
+
 func TestUnstartedRequestsOfATenantOfLongRequestsAreOverItsSlotShare(t *testing.T) {
 	assert.Zero(t, countCoveredUnstarted(10_000_000, 10_000_000))
 }

@@ -58,10 +58,11 @@ func newFixture() *fixture {
 		Parts:      1,
 		Generators: 1,
 		Limits: history.Limits{
-			RequestTimeout: time.Minute,
-			LearnerBudget:  2 * time.Millisecond,
-			ClockTolerance: 10 * time.Millisecond,
-			MaxLag:         50 * time.Millisecond,
+			RequestTimeout:  time.Minute,
+			LearnerBudget:   2 * time.Millisecond,
+			DecisionTimeout: time.Second,
+			ClockTolerance:  10 * time.Millisecond,
+			MaxLag:          50 * time.Millisecond,
 		},
 	}}
 }

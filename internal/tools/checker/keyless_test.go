@@ -93,6 +93,18 @@ var keylessHistories = map[string]struct {
 		disconnectEarly(r)
 		addCredit(r)
 	}},
+	"a client leaves after output, and is credited": {[]string{"P6 lost_result"}, func(_ *fixture, r *records) {
+		addFollowUp(r, history.KindLookup).Completion = 0
+		submit := &r.attempts[0]
+		submit.Flags |= history.FlagStream
+		submit.State, submit.Failure, submit.FirstToken = history.StateUnknown, history.FailureDisconnect, 9000
+		addCredit(r)
+	}},
+	"a healthy gateway resets the connection, and credits": {[]string{"P6 lost_result", "P7 deadline_missed"},
+		func(_ *fixture, r *records) {
+			loseResponse(r, history.FailureReset)
+			addCredit(r)
+		}},
 	"a client leaves before any output, and pays": {[]string{"P6 lost_result"}, func(_ *fixture, r *records) {
 		disconnectEarly(r)
 	}},

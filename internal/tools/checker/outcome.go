@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/floorguard/floorguard/internal/tools/checker/history"
@@ -19,7 +20,7 @@ func (t *aggregate) checkOutcomes(r *request) {
 		)
 		switch {
 		case ticket.seen != nil && ticket.result == nil && !replaced:
-			t.reportRequest(ruleSilentTicket, r, "no gateway told the client the outcome of its ticket")
+			t.reportSilentTicket(r, ticket)
 		case ticket.seen == nil && state == history.StateUnknown || replaced && t.hasAudit && ticket.outcome == nil:
 			t.reportRequest(ruleSilentTicket, r, "the audit log has a ticket with no outcome")
 		default:
@@ -66,6 +67,18 @@ func (t *aggregate) checkOutcomes(r *request) {
 			t.reportRequest(ruleQuietStream, r, "a stream ended with neither [DONE] nor an error frame %s", attempt.Failure)
 		}
 	}
+}
+
+// reportSilentTicket adds what distinguishes a lost outcome from a client that stopped asking at the end of its drain.
+func (t *aggregate) reportSilentTicket(r *request, ticket *ticket) {
+	getOffset := func(at int64) float64 { return float64(at-t.run.Start) / float64(history.Second) }
+	last, logged := &r.attempts[len(r.attempts)-1], "no outcome"
+	if ticket.outcome != nil {
+		logged = fmt.Sprintf("its outcome at %.3f s", getOffset(ticket.outcome.Time))
+	}
+	t.reportRequest(ruleSilentTicket, r,
+		"no gateway told the client the outcome of its ticket; attempt %d, its last, got %q at %.3f s; the audit log has %s",
+		len(r.attempts), answer{last.Status, last.Code, last.Failure}, getOffset(last.GetEndTime()), logged)
 }
 
 // checkDetachedStream checks a stream whose error frame has no outcome, and tells the client to retry. The

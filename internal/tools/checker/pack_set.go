@@ -200,6 +200,9 @@ func (s *packSet) applySummaries(total *aggregate) error {
 			total.phases[phase].violations[ruleSlotsExceeded] += worker.SlotViolations[phase]
 		}
 		total.addExamples(ruleSlotsExceeded, worker.Examples...)
+		for _, example := range worker.Examples {
+			total.violationLog.writeLine(ruleSlotsExceeded, example.Text)
+		}
 	}
 	return nil
 }

@@ -300,8 +300,8 @@ func (t *aggregate) fillPromises(report *Report) {
 			}
 		}
 		// A generator that sends late also reads late, so its latencies prove nothing.
-		isSaturated := promise.id == "P7" && len(t.examples[ruleCPUSaturated]) > 0
-		if lagged && !isSaturated && (promise.id == "P7" || promise.id == "P8" || promise.id == "P10") {
+		isProven := promise.id == "P7" && len(t.examples[ruleCPUSaturated])+len(t.examples[ruleConformingPreempted]) > 0
+		if lagged && !isProven && (promise.id == "P7" || promise.id == "P8" || promise.id == "P10") {
 			result.Verdict = VerdictVoid
 		}
 		if result.Verdict == VerdictFail {

@@ -111,6 +111,8 @@ func (t *aggregate) checkRecords(partition records) {
 		t.countWork(r)
 		t.sampleStreams(r)
 		t.sampleDeadlines(r)
+		t.checkPreemption(r)
+		t.sampleDecisionTimes(r)
 		r, previous = previous, r
 	}
 }
@@ -196,7 +198,11 @@ func isUndecided(attempt *history.Attempt) bool {
 }
 
 func (t *aggregate) isOnFailingGateway(attempt *history.Attempt) bool {
-	start, end, tolerance := attempt.GetSendTime(), attempt.GetEndTime(), t.run.Limits.ClockTolerance.Microseconds()
+	spans, start, end := t.timeline.gateways[attempt.Gateway], attempt.GetSendTime(), attempt.GetEndTime()
+	if spans.overlaps(start, end) {
+		return true
+	}
+	tolerance := t.run.Limits.ClockTolerance.Microseconds()
 	if attempt.Failure == history.FailureReset || attempt.Failure == history.FailureConnect {
 		// The gateway's machine timed the fault, so by the client's clock a crash can reset a connection before it began.
 		end += tolerance
@@ -205,7 +211,9 @@ func (t *aggregate) isOnFailingGateway(attempt *history.Attempt) bool {
 		// A gateway listens just before it is ready, so by another machine's clock it can refuse connections after that.
 		start -= tolerance
 	}
-	return t.timeline.gateways[attempt.Gateway].overlaps(start, end)
+	return slices.ContainsFunc(spans, func(o outage) bool {
+		return o.effect == history.EffectCrash && outages{o}.overlaps(start, end)
+	})
 }
 
 // countAttempts fills the counts that only the report needs.

@@ -34,6 +34,8 @@ const (
 	ruleUsageMismatch
 	ruleReplayFailed
 	ruleDeadlineMissed
+	ruleConformingPreempted
+	ruleLateDecision
 	ruleCPUSaturated
 	ruleBudgetExceeded
 	ruleCrossTenantAccess
@@ -74,6 +76,8 @@ var rules = [ruleCount]struct{ promise, name string }{
 	ruleUsageMismatch:       {"P6", "usage_mismatch"},
 	ruleReplayFailed:        {"P6", "replay_failed"},
 	ruleDeadlineMissed:      {"P7", "deadline_missed"},
+	ruleConformingPreempted: {"P7", "conforming_preempted"},
+	ruleLateDecision:        {"P7", "late_decision"},
 	ruleCPUSaturated:        {"P7", "cpu_saturated"},
 	ruleBudgetExceeded:      {"P8", "budget_exceeded"},
 	ruleCrossTenantAccess:   {"P9", "foreign_access"},

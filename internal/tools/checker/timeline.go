@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/floorguard/floorguard/internal/tools/checker/history"
 )
@@ -35,8 +36,9 @@ type outage struct {
 	start, reverted, end int64
 	effect               history.Effect
 	// isGraceful marks a crash that SIGTERM began.
-	isGraceful bool
-	isPause    bool
+	isGraceful  bool
+	isPause     bool
+	isPartition bool
 }
 
 // outages are the faults of one node by start time, or the periods without a majority.
@@ -92,12 +94,13 @@ func newTimeline(run *history.Run, faults []history.Fault) *timeline {
 			continue
 		}
 		span := outage{
-			start:      fault.Start,
-			reverted:   cmp.Or(fault.Reverted, fault.End, never),
-			end:        cmp.Or(fault.End, never),
-			effect:     fault.Effect,
-			isGraceful: fault.Action == "stop",
-			isPause:    fault.Action == "pause",
+			start:       fault.Start,
+			reverted:    cmp.Or(fault.Reverted, fault.End, never),
+			end:         cmp.Or(fault.End, never),
+			effect:      fault.Effect,
+			isGraceful:  fault.Action == "stop",
+			isPause:     fault.Action == "pause",
+			isPartition: strings.HasPrefix(fault.Action, "partition"),
 		}
 		byNode[fault.Node] = append(byNode[fault.Node], span)
 		if fault.Role == "learner" {

@@ -1,10 +1,14 @@
 package checker
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/tools/checker/history"
 )
@@ -305,6 +309,45 @@ var brokenHistories = []struct {
 		[]rule{ruleDeadlineMissed},
 		func(_ *fixture, r *records) { failTicket(r, history.CodePreempted) },
 	},
+	{"one conforming request, too long for a deadline, is preempted", []rule{ruleConformingPreempted},
+		func(_ *fixture, r *records) { preemptLongRequest(r) }},
+	{"guard_unavailable takes 1.06 s without a majority", []rule{ruleLateDecision}, func(f *fixture, _ *records) {
+		f.addFault("guard-1", "guard", history.EffectCrash, 4, 9)
+		f.addFault("guard-2", "guard", history.EffectCrash, 4, 9)
+		addUnavailable(f, acme, 1060*millisecond)
+	}},
+	{"a partitioned gateway answers late", []rule{ruleLateDecision}, func(f *fixture, _ *records) {
+		f.addFault("gateway-1", "gateway", history.EffectUnreachable, 4, 9)
+		f.observations.Faults[0].Action = "partition from guards"
+		addUnavailable(f, acme, 1060*millisecond)
+	}},
+	{"an answer is late by more than the generators' lag", []rule{ruleLateDecision}, func(f *fixture, _ *records) {
+		addUnavailable(f, hobby, 1100*millisecond)
+		f.addRefusal(hobby, getTime(6), history.CodeOverloaded).attempts[0].Lag = 40_000
+	}},
+	{"a refusal is late", []rule{ruleLateDecision}, func(f *fixture, _ *records) {
+		f.addRefusal(hobby, getTime(5), history.CodeOverloaded).attempts[0].Latency = 1_060_000
+	}},
+	{"an admission is late", []rule{ruleLateDecision}, func(f *fixture, _ *records) {
+		r := f.addCompletion(hobby, getTime(5), false)
+		delayOutcome(r, 1070*millisecond)
+		r.events[0].Time += 1070 * millisecond
+	}},
+	{"a gateway never answers", []rule{ruleLateDecision}, func(f *fixture, _ *records) {
+		r := addUnavailable(f, hobby, 30*history.Second)
+		loseResponse(r, history.FailureTimeout)
+	}},
+	{"a stream's timeout is billed long before request_timeout", []rule{ruleWrongBill}, func(f *fixture, _ *records) {
+		addBilledTimeout(f, 54*history.Second)
+	}},
+	{"a keyed result on a healthy worker is credited", []rule{ruleLostResult}, func(f *fixture, _ *records) {
+		f.addFault("gateway-1", "gateway", history.EffectCrash, 5.03, 6)
+		addCredit(f.addCompletion(hobby, getTime(5), false))
+	}},
+	{"a gateway resets a connection just before its pause", []rule{ruleFloorMissed}, func(f *fixture, _ *records) {
+		f.addFault("gateway-1", "gateway", history.EffectUnreachable, 5.03, 6)
+		loseResponse(f.addAttempt(acme, getTime(5)), history.FailureReset)
+	}},
 	{"a failover makes a request late", []rule{ruleDeadlineMissed}, func(f *fixture, r *records) {
 		f.addFault("guard-1", "guard", history.EffectCrash, 0.5, 9)
 		delayOutcome(r, history.Second)
@@ -348,6 +391,27 @@ func addAbandonedStream(f *fixture, delay int64) *records {
 	stream.Failure = history.FailureDisconnect
 	r.executions[0].FirstToken = uint32(stream.GetEndTime() + delay - r.executions[0].Start)
 	return r
+}
+
+// preemptLongRequest makes r a conforming request that has no deadline, and is preempted.
+func preemptLongRequest(r *records) {
+	failTicket(r, history.CodePreempted)
+	r.events[0].Conforming, r.executions[0].HealthyService = true, 250_000
+}
+
+// addUnavailable adds a request at 5 s that gets guard_unavailable after latency.
+func addUnavailable(f *fixture, tenant uint16, latency int64) *records {
+	r := f.addAttempt(tenant, getTime(5))
+	r.attempts[0].Status, r.attempts[0].Code, r.attempts[0].Latency = 503, history.CodeGuardUnavailable, uint32(latency)
+	return r
+}
+
+// addBilledTimeout adds a stream that delivers content, and is billed for a timeout at about age.
+func addBilledTimeout(f *fixture, age int64) {
+	r := f.addCompletion(hobby, getTime(5), false)
+	failTicket(r, history.CodeTimeout)
+	delayOutcome(r, age)
+	r.attempts[0].FirstToken, r.events[1].Billed = 10_000, true
 }
 
 // addExpiredResult adds a billed completion whose client gets result_expired.
@@ -432,4 +496,39 @@ func TestOnlyOverloadedAnswersWithinTheFloorCountAsInFloor(t *testing.T) {
 		count += phase.InFloorOverloaded
 	}
 	assert.EqualValues(t, 1, count)
+}
+
+func TestPreemptionFailsARunWhoseGeneratorLagged(t *testing.T) {
+	f := newFixture()
+	preemptLongRequest(f.addCompletion(acme, getTime(5), true))
+	f.addCompletion(hobby, getTime(1), false).attempts[0].Lag = 60_000
+	assert.Equal(t, VerdictFail, f.check(t).Verdict)
+}
+
+func TestCheckSavesItsReportAndEveryViolation(t *testing.T) {
+	const violationCount = 2 * maxExamples
+	f := newFixture()
+	for index := range violationCount {
+		f.addCompletion(hobby, getTime(float64(index)), false).events[1].CompletionTokens++
+	}
+	directory := f.write(t)
+	for range 2 { // A second check replaces the files.
+		report, err := Check(t.Context(), directory)
+		require.NoError(t, err)
+		var saved Report
+		require.NoError(t, history.ReadJSON(filepath.Join(directory, history.ReportFile), &saved))
+		assert.Equal(t, report.Promises, saved.Promises)
+		text, err := os.ReadFile(filepath.Join(directory, history.ViolationsFile))
+		require.NoError(t, err)
+		assert.Equal(t, violationCount, strings.Count(string(text), "but the worker counted"))
+		assert.Contains(t, string(text), "P6 wrong_bill at 5.000 s: tenant hobby, request ")
+	}
+}
+
+func TestSilentTicketShowsItsLastAnswerAndLoggedOutcome(t *testing.T) {
+	f := newFixture()
+	attempt := &f.addCompletion(hobby, getTime(5), false).attempts[0]
+	attempt.Status, attempt.State = 202, history.StateUnknown
+	assert.Contains(t, f.check(t).Promises[3].Violations[0].Examples[0],
+		`attempt 1, its last, got "202" at 5.025 s; the audit log has its outcome at 5.023 s`)
 }

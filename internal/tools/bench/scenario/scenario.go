@@ -225,7 +225,7 @@ func Load(path, traceFile string) (*Scenario, error) {
 			Drain:       30 * time.Second,
 		},
 		Limits: history.Limits{RequestTimeout: 10 * time.Minute, LearnerBudget: 2 * time.Millisecond,
-			ClockTolerance: 100 * time.Millisecond, MaxLag: 50 * time.Millisecond},
+			DecisionTimeout: time.Second, ClockTolerance: 100 * time.Millisecond, MaxLag: 50 * time.Millisecond},
 	}
 	document, err := decodeFile(path, s)
 	if err != nil {

@@ -61,6 +61,7 @@ func (s *Scenario) validate(document *config.Document) (err error) {
 	requireRange(client, "drain", s.Client.Drain, 0, maxTimeout)
 	requireRange(limits, "request_timeout", s.Limits.RequestTimeout, time.Millisecond, maxDuration)
 	requireRange(limits, "learner_budget", s.Limits.LearnerBudget, 0, time.Minute)
+	requireRange(limits, "decision_timeout", s.Limits.DecisionTimeout, time.Millisecond, time.Minute)
 	requireRange(limits, "clock_tolerance", s.Limits.ClockTolerance, 0, time.Minute)
 	requireRange(limits, "max_lag", s.Limits.MaxLag, time.Millisecond, time.Minute)
 	_, weightsErr := s.TokenWeights.Scale()

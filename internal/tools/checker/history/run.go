@@ -26,6 +26,8 @@ const (
 	ReplayFile         = "replay.json"
 	UsageFile          = "usage.json"
 	ExecutionDirectory = "executions"
+	ReportFile         = "report.json"
+	ViolationsFile     = "violations.txt"
 )
 
 // Run describes the cluster and the contracts against which a history is checked.
@@ -113,6 +115,8 @@ type WorkerNode struct {
 type Limits struct {
 	RequestTimeout time.Duration `json:"request_timeout_ns" yaml:"request_timeout"`
 	LearnerBudget  time.Duration `json:"learner_budget_ns" yaml:"learner_budget"`
+	// DecisionTimeout is the gateways' --decision-timeout. 0 turns its rule off.
+	DecisionTimeout time.Duration `json:"decision_timeout_ns" yaml:"decision_timeout"`
 	// ClockTolerance bounds the difference between cluster time and a generator's clock.
 	ClockTolerance time.Duration `json:"clock_tolerance_ns" yaml:"clock_tolerance"`
 	// MaxLag bounds the 99th percentile of the delay between a scheduled and an actual send.
