@@ -19,6 +19,13 @@ const maxCalibrationLostShare = 0.2
 
 // measureCapacity keeps protocol.Pong.DecisionCapacity and ProcessCapacity current.
 func (n *Node) measureCapacity() {
+	n.runCapacityEstimator(n.getLoadedLostShare, func() costMeter { return capacity.NewCalibration() })
+}
+
+// costMeter is a capacity.Calibration.
+type costMeter interface{ MeasureCosts() capacity.Costs }
+
+func (n *Node) runCapacityEstimator(getLostShare func() float64, newCalibration func() costMeter) {
 	var estimator capacity.Estimator
 	publishRate := func() {
 		rates := estimator.GetRates(min(runtime.GOMAXPROCS(0), runtime.NumCPU()))
@@ -28,9 +35,9 @@ func (n *Node) measureCapacity() {
 	isCalibrationDue := false
 	for index := 0; ; index++ {
 		isCalibrationDue = isCalibrationDue || slices.Contains(costSampleIndexes, index)
-		mayCalibrate := func() bool { return index == 0 || n.getLoadedLostShare() <= maxCalibrationLostShare }
+		mayCalibrate := func() bool { return index == 0 || getLostShare() <= maxCalibrationLostShare }
 		if isCalibrationDue && mayCalibrate() {
-			calibration, burstCount := capacity.NewCalibration(), 0
+			calibration, burstCount := newCalibration(), 0
 			for ; burstCount < capacity.BurstCount && mayCalibrate(); burstCount++ {
 				estimator.AddCosts(calibration.MeasureCosts())
 				publishRate()
@@ -42,7 +49,7 @@ func (n *Node) measureCapacity() {
 		if !wait.SleepAligned(n.ctx, capacity.SampleInterval) {
 			return
 		}
-		lostShare := n.getLoadedLostShare()
+		lostShare := getLostShare()
 		n.speed.useMeter(func(meter *routing.SpeedMeter) {
 			estimator.AddLostShare(max(lostShare, float64(meter.StealPercent)/100))
 		})

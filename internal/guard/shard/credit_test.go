@@ -139,3 +139,19 @@ func TestLongRouteOfOneGatewayStopsLimitingItWithinTwoSeconds(t *testing.T) {
 	_, limitedShare := loop.runFor(3 * time.Second)
 	require.Zero(t, limitedShare)
 }
+
+// A new leader has timed no step, so only ProcessShare can show that its guard is starved.
+func TestBusyProcessIssuesLessFirstCredit(t *testing.T) {
+	getFirstCredit := func(processShare float64) int {
+		loop := newCreditLoop(t, 10_000)
+		issuer := &loop.leader.sessions.issuer
+		issuer.addStep(&Input{
+			SinceLastStep: creditMeanTime, ProcessShare: processShare, Batch: &Batch{attempts: make([]keyedAttempt, 400)},
+		})
+		loop.sessions[0].credit.addBatch(&protocol.ShardRequest{Demand: 10_000})
+		issuer.updateCredits(creditMeanTime, loop.sessions)
+		return loop.getCredit(0)
+	}
+	require.Greater(t, getFirstCredit(0), 2000)
+	require.Less(t, getFirstCredit(0.4), 200)
+}

@@ -77,6 +77,9 @@ func (l *Leadership) GetLeader() *shard.Leader { return l.leader }
 // SetProcessShare takes a recent routing.Speed.BusyShare.
 func (l *Leadership) SetProcessShare(share float64) { l.processShare.Store(math.Float64bits(share)) }
 
+// GetProcessShare returns the shard.Input.ProcessShare of the next step.
+func (l *Leadership) GetProcessShare() float64 { return math.Float64frombits(l.processShare.Load()) }
+
 // IsPipelineFull reports whether the next step must wait for Confirmed.
 func (l *Leadership) IsPipelineFull() bool {
 	l.mutex.Lock()
@@ -103,7 +106,7 @@ func (l *Leadership) Decide(
 	next.draft = l.leader.Step(shard.Input{
 		Now:           now,
 		LastStepTime:  l.LastStepTime,
-		ProcessShare:  math.Float64frombits(l.processShare.Load()),
+		ProcessShare:  l.GetProcessShare(),
 		SinceLastStep: monotonic - l.lastStep,
 		Catalog:       current,
 		StopReplies:   next.stopReplies,
