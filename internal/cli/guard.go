@@ -98,7 +98,7 @@ func newGuardCommand() *cobra.Command {
 			config.Logger.Warn("the heap has no huge pages, so peers detect a crash later", "error", err)
 		}
 		return guard.Run(ctx, config, func(ctx context.Context, node *guard.Node) error {
-			environment.Ops.Registry.MustRegister(node)
+			environment.Ops.SetGatherer(node)
 			environment.Ops.SetReadiness(node.CheckReadiness)
 			if environment.EnableFaultInjection {
 				environment.Ops.HandleFault(func(fault string, _ *http.Request) error { return node.SetFault(fault) })

@@ -1,39 +1,16 @@
 package guard
 
 import (
-	"math"
-	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
 
 	"github.com/floorguard/floorguard/internal/guard/control"
 	"github.com/floorguard/floorguard/internal/guard/routing"
 	"github.com/floorguard/floorguard/internal/guard/stats"
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/storage/catalog"
 )
-
-// The metrics with a series for each contract.
-var (
-	floorMissedDesc      = newContractDesc("floor_missed_total", "In-floor requests that were not admitted.")
-	floorUnknownDesc     = newContractDesc("floor_unknown_total", "Refused attempts that may have missed the floor.")
-	conformingDesc       = newContractDesc("conforming_total", "Conforming requests that have ended.")
-	deadlineMissedDesc   = newContractDesc("deadline_missed_total", "Conforming requests that failed or ended late.")
-	promptTokensDesc     = newContractDesc("assured_prompt_tokens_total", "Prompt tokens of assured requests.")
-	cachedTokensDesc     = newContractDesc("assured_cached_tokens_total", "Those of them from a prefix cache.")
-	completionTokensDesc = newContractDesc("assured_completion_tokens_total", "Output tokens of assured requests.")
-	weightedTokensDesc   = newContractDesc("assured_weighted_tokens_total", "Tokens charged to a token floor.")
-	ratedStreamsDesc     = newContractDesc("rated_streams_total", "Assured streams with a minimum output rate.")
-	slowStreamsDesc      = newContractDesc("slow_streams_total", "Those of them below it.")
-	overdueDesc          = newContractDesc("overdue_requests", "Conforming requests that are open past their deadline.")
-	missedAgeDesc        = newContractDesc("floor_missed_age_seconds", "Time since floor_missed_total last increased.")
-	unknownAgeDesc       = newContractDesc("floor_unknown_age_seconds", "Time since floor_unknown_total last increased.")
-)
-
-func newContractDesc(name, help string) *prometheus.Desc {
-	return prometheus.NewDesc("floorguard_"+name, help, []string{"tenant", "model"}, nil)
-}
 
 // exportedBucketCount latency buckets reach 17 minutes, beyond the default request_timeout.
 const exportedBucketCount = 80
@@ -41,8 +18,12 @@ const exportedBucketCount = 80
 // maxReachableCatalogLag is how far the catalog in a reachable peer's last pong may be behind the local one.
 const maxReachableCatalogLag = 3 * time.Second
 
-// Describe implements prometheus.Collector. The metrics depend on the catalog, so none is declared.
-func (n *Node) Describe(chan<- *prometheus.Desc) {}
+// uncheckedCollector is a prometheus.Collector that declares no metric, since those depend on the catalog.
+type uncheckedCollector func(chan<- prometheus.Metric)
+
+func (uncheckedCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c uncheckedCollector) Collect(metrics chan<- prometheus.Metric) { c(metrics) }
 
 // metricWriter emits metrics; labels alternate names and values.
 type metricWriter chan<- prometheus.Metric
@@ -67,9 +48,22 @@ func (w metricWriter) writeCounter(name, help string, value uint64, labels ...st
 	w <- prometheus.MustNewConstMetric(newDesc(name, help, labels), prometheus.CounterValue, float64(value))
 }
 
-// Collect implements prometheus.Collector. Every replica of a shard counts the
+// Gather implements prometheus.Gatherer. Every replica of a shard counts the
 // same records, so a query takes the maximum over guards, then the sum over groups.
-func (n *Node) Collect(metrics chan<- prometheus.Metric) {
+func (n *Node) Gather() ([]*dto.MetricFamily, error) {
+	summaries, contractFamilies := func() (map[protocol.ShardID]*stats.Summary, []*dto.MetricFamily) {
+		n.contractCounters.mutex.Lock()
+		defer n.contractCounters.mutex.Unlock()
+		summaries := n.summarizeShards()
+		return summaries, n.gatherContracts(summaries)
+	}()
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(uncheckedCollector(func(metrics chan<- prometheus.Metric) { n.collectNode(metrics, summaries) }))
+	families, err := registry.Gather()
+	return append(families, contractFamilies...), err
+}
+
+func (n *Node) collectNode(metrics chan<- prometheus.Metric, summaries map[protocol.ShardID]*stats.Summary) {
 	w := metricWriter(metrics)
 	n.collectModels(w)
 	n.collectReachableReplicas(w)
@@ -80,10 +74,6 @@ func (n *Node) Collect(metrics chan<- prometheus.Metric) {
 		}
 	}
 	w.writeGauge("live_gateways", "Gateways with a recent ping at this guard.", float64(gatewayCount))
-	n.contractCounters.mutex.Lock()
-	summaries := n.summarizeShards()
-	n.collectContracts(w, summaries)
-	n.contractCounters.mutex.Unlock()
 	for _, number := range n.listGroups() {
 		group, name := n.GetGroup(number), protocol.GetGroupName(number)
 		if group == nil {
@@ -232,56 +222,4 @@ func (n *Node) collectShard(w metricWriter, group string, counts *stats.Summary)
 			reason.String(),
 		)
 	}
-}
-
-// collectContracts also covers the contracts without a request, since a rate needs a sample before the first miss.
-// A moved tenant's values are sums over the local replicas of the shards that have owned it.
-// The caller holds contractCounters.mutex.
-func (n *Node) collectContracts(w metricWriter, summaries map[protocol.ShardID]*stats.Summary) {
-	now := n.time.getMonotonic()
-	n.contractCounters.addIncreases(now, summaries)
-	overdueCounts := map[contractKey]uint64{}
-	for _, summary := range summaries {
-		for _, contract := range summary.Contracts {
-			overdueCounts[contractKey{contract.Tenant, contract.Model}] += contract.Overdue
-		}
-	}
-	current := n.GetCatalog()
-	isLocal := func(owner catalog.Owner) bool { return summaries[owner.Shard] != nil }
-	for _, contract := range current.Plans.GetLatest().Contracts {
-		tenant := current.GetTenant(contract.Tenant)
-		if !slices.ContainsFunc(current.ListOwners(tenant), isLocal) {
-			continue
-		}
-		write := func(desc *prometheus.Desc, kind prometheus.ValueType, value float64) {
-			w <- prometheus.MustNewConstMetric(desc, kind, value, tenant.Name, current.GetModel(contract.Model).Name)
-		}
-		key := contractKey{contract.Tenant, contract.Model}
-		counted := n.contractCounters.sums[key]
-		write(floorMissedDesc, prometheus.CounterValue, float64(counted.FloorMissed))
-		write(floorUnknownDesc, prometheus.CounterValue, float64(counted.FloorUnknown))
-		write(conformingDesc, prometheus.CounterValue, float64(counted.Conforming))
-		write(deadlineMissedDesc, prometheus.CounterValue, float64(counted.DeadlineMissed))
-		write(promptTokensDesc, prometheus.CounterValue, float64(counted.Tokens.PromptTokens))
-		write(cachedTokensDesc, prometheus.CounterValue, float64(counted.Tokens.CachedTokens))
-		write(completionTokensDesc, prometheus.CounterValue, float64(counted.Tokens.CompletionTokens))
-		if contract.IsTokenFloor() {
-			write(weightedTokensDesc, prometheus.CounterValue, counted.Tokens.WeightedTokens)
-		}
-		if contract.MinOutputTokensPerSecond != 0 {
-			write(ratedStreamsDesc, prometheus.CounterValue, float64(counted.Tokens.RatedStreams))
-			write(slowStreamsDesc, prometheus.CounterValue, float64(counted.Tokens.SlowStreams))
-		}
-		write(overdueDesc, prometheus.GaugeValue, float64(overdueCounts[key]))
-		write(missedAgeDesc, prometheus.GaugeValue, getAgeSeconds(counted.FloorMissed, now-counted.missedAt))
-		write(unknownAgeDesc, prometheus.GaugeValue, getAgeSeconds(counted.FloorUnknown, now-counted.unknownAt))
-	}
-}
-
-// getAgeSeconds returns the age of a counter's last increase, which is infinite while count is 0.
-func getAgeSeconds(count uint64, age time.Duration) float64 {
-	if count == 0 {
-		return math.Inf(1)
-	}
-	return age.Seconds()
 }

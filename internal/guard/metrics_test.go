@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -56,19 +57,20 @@ func newContractNode() *Node {
 }
 
 // scrapeContracts returns the contract's metrics. The index of a summary is its shard.
-func scrapeContracts(t *testing.T, node *Node, summaries ...*stats.Summary) map[*prometheus.Desc]float64 {
+func scrapeContracts(t *testing.T, node *Node, summaries ...*stats.Summary) map[contractDesc]float64 {
 	summariesByShard := map[protocol.ShardID]*stats.Summary{}
 	for shard, summary := range summaries {
 		summariesByShard[protocol.ShardID(shard)] = summary
 	}
-	metrics := make(chan prometheus.Metric, 100)
-	node.collectContracts(metrics, summariesByShard)
-	close(metrics)
-	values := map[*prometheus.Desc]float64{}
-	for metric := range metrics {
-		var sample dto.Metric
-		require.NoError(t, metric.Write(&sample))
-		values[metric.Desc()] = sample.GetCounter().GetValue() + sample.GetGauge().GetValue()
+	families, err := prometheus.Gatherers{prometheus.GathererFunc(func() ([]*dto.MetricFamily, error) {
+		return node.gatherContracts(summariesByShard), nil
+	})}.Gather() // It checks names, types and labels.
+	require.NoError(t, err)
+	values := map[contractDesc]float64{}
+	for _, family := range families {
+		sample := family.GetMetric()[0]
+		values[contractDesc{family.GetName(), family.GetHelp()}] = sample.GetCounter().GetValue() +
+			sample.GetGauge().GetValue()
 	}
 	return values
 }
@@ -84,7 +86,7 @@ func buildContractSummary(factor uint64) *stats.Summary {
 }
 
 func TestContractMetricsSumEveryCountOverShards(t *testing.T) {
-	assert.Equal(t, map[*prometheus.Desc]float64{
+	assert.Equal(t, map[contractDesc]float64{
 		floorMissedDesc: 2, floorUnknownDesc: 4, conformingDesc: 6, deadlineMissedDesc: 8, overdueDesc: 10,
 		missedAgeDesc: 0, unknownAgeDesc: 0, promptTokensDesc: 12, cachedTokensDesc: 14, completionTokensDesc: 16,
 		weightedTokensDesc: 19, ratedStreamsDesc: 20, slowStreamsDesc: 22,
@@ -105,7 +107,7 @@ func TestContractCountersNeverDecrease(t *testing.T) {
 		{"it counts more", []*stats.Summary{ten, buildContractSummary(3)}, 33},
 	} {
 		values := scrapeContracts(t, node, step.summaries...)
-		for index, desc := range []*prometheus.Desc{floorMissedDesc, floorUnknownDesc, conformingDesc, deadlineMissedDesc} {
+		for index, desc := range []contractDesc{floorMissedDesc, floorUnknownDesc, conformingDesc, deadlineMissedDesc} {
 			assert.InDelta(t, float64(index+1)*step.expectedFactor, values[desc], 0, "%s: %s", step.name, desc)
 		}
 	}
@@ -116,7 +118,7 @@ func TestMissAgesCountFromTheLastIncrease(t *testing.T) {
 	withoutMiss := scrapeContracts(t, node, buildContractSummary(0))
 	node.contractCounters.addIncreases(node.time.getMonotonic()-time.Hour, map[protocol.ShardID]*stats.Summary{0: one})
 	unchanged, increased := scrapeContracts(t, node, one), scrapeContracts(t, node, buildContractSummary(2))
-	for _, desc := range []*prometheus.Desc{missedAgeDesc, unknownAgeDesc} {
+	for _, desc := range []contractDesc{missedAgeDesc, unknownAgeDesc} {
 		assert.True(t, math.IsInf(withoutMiss[desc], 1))
 		assert.GreaterOrEqual(t, unchanged[desc], time.Hour.Seconds())
 		assert.Zero(t, increased[desc])
@@ -148,4 +150,23 @@ func TestReachableReplicasCoverTheShardsOfOtherGuards(t *testing.T) {
 		countsByGroup[sample.GetLabel()[0].GetValue()] = sample.GetGauge().GetValue()
 	}
 	assert.Equal(t, map[string]float64{"shard-0": 2, "shard-1": 0}, countsByGroup)
+}
+
+// A registry's checks allocate over 100 times for each contract.
+func TestScrapeAllocatesLittleForEachContract(t *testing.T) {
+	const contractCount, maxAllocationsPerContract = 1000, 40
+	change := &catalog.Change{
+		Version: 1, Models: []catalog.Model{{ID: 1, Name: "sim"}}, PlansVersion: 1, Plans: catalog.Plans{{}},
+	}
+	for id := protocol.TenantID(1); id <= contractCount; id++ {
+		change.Tenants = append(change.Tenants, catalog.Tenant{ID: id, Name: fmt.Sprint("tenant-", id)})
+		change.Plans[0].Contracts = append(change.Plans[0].Contracts, catalog.Contract{Tenant: id, Model: 1})
+	}
+	node := &Node{self: 1, time: newClusterTime()}
+	node.router = newRouter(node)
+	node.router.Catalog.Publish(new(catalog.Catalog).Apply(change), protocol.FrameCatalogSnapshot, nil)
+	summaries := map[protocol.ShardID]*stats.Summary{0: {}}
+	assert.Len(t, node.gatherContracts(summaries)[0].GetMetric(), contractCount)
+	assert.Less(t, testing.AllocsPerRun(3, func() { node.gatherContracts(summaries) })/contractCount,
+		float64(maxAllocationsPerContract))
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	dto "github.com/prometheus/client_model/go"
 	"github.com/prometheus/procfs"
 )
 
@@ -33,6 +34,7 @@ type Server struct {
 	// Mux routes the server's requests.
 	Mux *http.ServeMux
 
+	gatherer       atomic.Pointer[prometheus.Gatherer]
 	checkReadiness atomic.Pointer[func() error]
 	getWeight      atomic.Pointer[func() int]
 	isProfiling    bool
@@ -53,8 +55,23 @@ func New() *Server {
 	server.SetWeight(func() int { return maxWeight })
 	server.Mux.HandleFunc("GET /readyz", server.serveReadiness)
 	server.Mux.HandleFunc("GET /agent-check", server.serveAgentCheck)
-	server.Mux.Handle("GET /metrics", promhttp.HandlerFor(server.Registry, promhttp.HandlerOpts{}))
+	server.Mux.Handle("GET /metrics", promhttp.HandlerFor(
+		prometheus.GathererFunc(server.gatherMetrics), promhttp.HandlerOpts{}))
 	return server
+}
+
+// SetGatherer adds the metrics of gatherer to those of Registry, whose names must differ. They are served as they are:
+// prometheus.Gatherers would check and sort each series.
+func (s *Server) SetGatherer(gatherer prometheus.Gatherer) { s.gatherer.Store(&gatherer) }
+
+func (s *Server) gatherMetrics() ([]*dto.MetricFamily, error) {
+	families, err := s.Registry.Gather()
+	gatherer := s.gatherer.Load()
+	if gatherer == nil {
+		return families, err
+	}
+	otherFamilies, otherErr := (*gatherer).Gather()
+	return append(families, otherFamilies...), errors.Join(err, otherErr)
 }
 
 // SetReadiness sets the function behind /readyz. A non-nil error yields status 503 with its text.
