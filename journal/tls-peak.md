@@ -115,7 +115,7 @@ The two changes of the gateway, with the other fixes since `20261421`: that comm
 | A leader's failure adds at most 100 ms | Plaintext kills: 318, 260 and 203 ms, against 216, 208 and 144 in the phase before. **Missed with TLS.** Other faults were not run at the peak | The handshakes; [stalling-leader.md](stalling-leader.md) |
 | Best-effort work gets 80% of the room with a fifth taken | **Missed or unknown:** 5,000 to 20,000 of 90,000 a second. The room was not measured | One contended gateway makes its whole host shed ([gateway-headroom.md](gateway-headroom.md#shared-cores)) |
 
-Next to try: the socket check before each response for a whole round at once, and sharing the handshakes' pressure with the host before it has stood for 100 ms.
+Next to try: sharing the handshakes' pressure with the host before it has stood for 100 ms.
 
 ## What lost
 
@@ -131,3 +131,6 @@ Not built:
 - **X25519 alone while handshakes wait** would save a seventh of one. A flood could then remove the post-quantum key exchange from other tenants' connections.
 - **Closing handshakes that have waited for long,** so that their clients retry on an idle connection at a ninth of the cost. It refuses in-floor requests, which P1 forbids.
 - **A cheaper request.** The busiest gateway's profile is flat: 45% is the kernel, and no function of ours has 3%. The check of the client's socket before each response is 4.4%, and bills depend on it.
+
+A cheaper check of the client's socket would gain little. With 3,000 loopback sockets and cold caches, a write alone took 10.2 to 10.7 µs; after `TCP_INFO` 11.6 to 12.1, after `ppoll` 10.7 to 11.2, and after one `poll` for 20 sockets 10.5 to 10.6 (two runs).
+So the check costs about 1.5 µs of the 2.6 in the profile, and the write would pay the rest in cache misses. The batch would widen the race with a pause to 20 bills. Neither was adopted.

@@ -136,7 +136,7 @@ func listContracts(current *catalog.Catalog, shardReports []replicaReport) []Con
 			reports[key] = sum
 		}
 	}
-	contracts := []ContractStatus{}
+	contracts := make([]ContractStatus, 0, len(current.Plans.GetLatest().Contracts))
 	add := func(contract *catalog.Contract, state, reason string) {
 		tenant := current.GetTenant(contract.Tenant)
 		status := ContractStatus{

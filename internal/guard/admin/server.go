@@ -216,7 +216,8 @@ func writeResponse(writer http.ResponseWriter, result any, err error) {
 		writeResponse(writer, nil, &Error{http.StatusInternalServerError, "encode the response: " + err.Error()})
 		return
 	}
-	_, _ = writer.Write(append(body, '\n')) // The client detects a truncated body.
+	_, _ = writer.Write(body) // The client detects a truncated body.
+	_, _ = writer.Write([]byte{'\n'})
 }
 
 // getStatusCode returns 503 for an error that a repeated request may overcome, and 422 for a refusal.
