@@ -126,7 +126,7 @@ All four were unary and logged as on time, so the worker's report of a stream's 
 - The client was stalled. Within 200 ms of those deadlines it sent requests up to 294 ms (seed 21) and 224 ms (seed 24) behind its schedule, which voided both runs. It read first tokens a median of 45 and 58 ms after their logged times, and up to 297 and 281 ms.
 
 So the gateway of `1-29805` had the outcome before the deadline. For the others, the upper bound is 7 to 35 ms after it, which is less than that median lag: consistent with the rows, but no proof.
-A gateway takes its time before the socket write, so no row includes a delay in or after that write. `TestCountsListALateResponseUnlessTheLogShowsItAsLate` covers a delay before it.
+A gateway took its time before the wait for the socket write, which was [later shown to omit late requests](bugs/report-omits-the-wait-for-a-write.md). `TestCountsListALateResponseUnlessTheLogShowsItAsLate` covers a delay before it.
 
 ### The drained workers
 

@@ -83,6 +83,7 @@ func (g *gateway) Deliver(request *lifecycle.Request, data []byte) {
 func (x *exchange) writeEvents(data []byte) {
 	if !x.Delivery.HasDeliveredContent {
 		x.conn.MarkOutput()
+		x.gateway.timeWrite(x)
 	}
 	x.startStream(&x.gateway.scratch)
 	if len(x.partialEvent) > 0 {

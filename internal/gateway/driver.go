@@ -16,6 +16,9 @@ type flushList struct {
 	round uint64
 	// uploadBytes is the size of the round's protocol.BodyBlocks.
 	uploadBytes int
+	// timedWrites are on connections of clients. Their FlushedAt counts from start.
+	timedWrites []timedWrite
+	start       time.Time
 }
 
 // lock takes the mutex and returns the time for the state machine.
@@ -42,6 +45,7 @@ func (g *gateway) finishRound() time.Duration {
 	g.sendKeepalives(now)
 	g.dirty, g.flushing = g.flushing, g.dirty
 	list := &g.flushing
+	list.start = g.start
 	g.dirty.round, g.dirty.uploadBytes = list.round+1, 0
 	for _, peer := range list.peers {
 		peer.isDirty = false
@@ -50,8 +54,9 @@ func (g *gateway) finishRound() time.Duration {
 	g.mutex.Unlock()
 
 	eventloop.RunBatch(len(list.peers)+len(list.clients), list.flushConnection)
-	if hasUnwrittenResponses {
+	if hasUnwrittenResponses || len(list.timedWrites) > 0 {
 		g.acknowledgeWrites(g.lock())
+		g.recordWrites(list)
 		next = g.machine.GetNextAdvance()
 		g.mutex.Unlock()
 	}
@@ -70,9 +75,13 @@ func (g *gateway) finishRound() time.Duration {
 func (l *flushList) flushConnection(index int) {
 	if index < len(l.peers) {
 		l.peers[index].conn.Flush()
-	} else {
-		l.clients[index-len(l.peers)].Flush()
+		return
 	}
+	client := l.clients[index-len(l.peers)]
+	if len(l.timedWrites) > 0 {
+		client.FlushedAt = time.Since(l.start)
+	}
+	client.Flush()
 }
 
 func (g *gateway) markClientDirty(client httpserver.Exchange) {

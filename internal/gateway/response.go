@@ -248,6 +248,9 @@ func (g *gateway) Finish(request *lifecycle.Request) {
 	if failure == nil {
 		g.deferAck(x)
 	}
+	if failure == nil && !x.Attempt.Stream {
+		g.timeWrite(x)
+	}
 	switch {
 	case failure != nil:
 		x.writeError(&g.scratch, failure)

@@ -60,6 +60,8 @@ type Conn struct {
 	// FlushRound and IsWriteQueued are for the handler, which may use them to flush a connection once for many exchanges.
 	FlushRound    uint64
 	IsWriteQueued [2]bool
+	// FlushedAt is where the handler keeps the start of its last flush.
+	FlushedAt time.Duration
 
 	http2  atomic.Pointer[http2Conn] // nil for HTTP/1.1
 	server *Server

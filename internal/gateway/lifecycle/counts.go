@@ -47,6 +47,7 @@ type countingState struct {
 	headArrival time.Duration
 	// isReportedLate says that a protocol.Counts has listed the stream as late.
 	isReportedLate bool
+	write          writeTiming
 }
 
 func (r *Request) setContract(contract *catalog.Contract) {
@@ -194,23 +195,34 @@ func (r *countReporter) countUndecided(request *Request, reason EndReason) {
 // deadline, and the log may show the ticket as on time.
 func (r *countReporter) countLateResponse(request *Request) {
 	status, deadline := &request.Status, request.counting.contractDeadline
-	if deadline == 0 || status.Class != protocol.Assured || status.LoggedLatency > deadline || status.Replayed ||
-		status.Outcome.Cause != protocol.CodeNone || request.Async {
+	if !request.HasDeadline() || status.LoggedLatency > deadline || status.Replayed ||
+		status.Outcome.Cause != protocol.CodeNone {
 		return
 	}
 	responseTime := request.Delivery.getFirstContentTime()
 	if responseTime == 0 && (!request.Attempt.Stream || !request.Delivery.HasOutput || request.client.isAbandoned()) {
 		responseTime = cmp.Or(request.client.getAbandonedAt(), r.getClusterTime())
 	}
-	if responseTime != 0 && r.getTimeSinceArrival(request, responseTime) > deadline {
-		request.owner.counter.addLateResponse(protocol.LateResponses{
-			Window:        status.Window,
-			Tenant:        request.Attempt.Tenant,
-			Model:         request.Attempt.Model,
-			Conforming:    status.Conforming,
-			IsUnconfirmed: status.LoggedLatency == 0,
-		})
+	if responseTime == 0 {
+		return
 	}
+	write := &request.counting.write
+	write.timeLeft = deadline - r.getTimeSinceArrival(request, responseTime)
+	if write.isOnTime = write.timeLeft >= 0; !write.isOnTime {
+		addLateResponse(request)
+	} else if !request.Attempt.Stream && !request.client.isAbandoned() {
+		request.recordBufferedOutput(r.now)
+	}
+}
+
+func addLateResponse(request *Request) {
+	request.owner.counter.addLateResponse(protocol.LateResponses{
+		Window:        request.Status.Window,
+		Tenant:        request.Attempt.Tenant,
+		Model:         request.Attempt.Model,
+		Conforming:    request.Status.Conforming,
+		IsUnconfirmed: request.Status.LoggedLatency == 0,
+	})
 }
 
 // getTimeSinceArrival returns the real time from the arrival of request until end. It includes its HandshakeWait.

@@ -35,6 +35,11 @@ type Delivery struct {
 // getFirstContentTime returns the cluster time at which a stream first delivered generated content, or 0.
 func (d *Delivery) getFirstContentTime() protocol.Time { return d.firstContentTime }
 
+// delayFirstContent adds the time for which the first content waited for its write.
+func (d *Delivery) delayFirstContent(delay time.Duration) {
+	d.firstContentTime = d.firstContentTime.Add(delay)
+}
+
 func (d *Delivery) markInStore() { d.hasStoredPart = true }
 
 func (d *Delivery) isInStore() bool { return d.hasStoredPart }
@@ -101,6 +106,7 @@ func (o *outputReader) deliverChunk(request *Request, chunk *protocol.Chunk) {
 		d.HasDeliveredContent = true
 		if request.Attempt.Stream {
 			d.firstContentTime = o.getClusterTime()
+			request.recordBufferedOutput(o.now)
 		}
 		acknowledgeContent(request)
 	}
