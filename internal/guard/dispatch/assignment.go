@@ -102,7 +102,7 @@ func (a *assignedJobs) releaseSlot(now protocol.Time, job *Job, outcome *protoco
 	}
 	w.pool.countJob(now, job, -1)
 	if job.rank != rankBestEffort {
-		job.flow.refundDebt(now, job, outcome.Execution)
+		job.flow.recordEnd(now, job, outcome.Execution)
 	}
 	w.pool.drained = false
 	a.feed.addEnd(job, outcome)

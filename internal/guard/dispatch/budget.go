@@ -15,7 +15,8 @@ import (
 // log records as its priority. A conforming job waits until it can be protected; an estimate only ends that wait.
 //
 //  1. Within its contract's concurrency, a job is protected.
-//  2. Beyond that, a conforming job is protected in the burst slots, which the floors do not need.
+//  2. Beyond that, a conforming job is protected in the burst slots, which the floors do not need. There are more of
+//     them for a job that is wider than the concurrency, and for a contract whose jobs usually end in time.
 //  3. If its MaxTokens ends it in time, it is also protected in other contracts' idle slots, up to its contract's
 //     burst. That ends, and the burst slots are halved, once the contract has used the slot time of one burst beyond
 //     its concurrency. Unused concurrency repays that debt.
@@ -23,9 +24,11 @@ import (
 //     slot that nobody else needs, rather than time out beside it.
 //  5. If contracts hold more than their concurrencies and the burst slots, as after a change of the floors, another
 //     contract's protected jobs may preempt the excess.
+//  6. A contract that holds more than its slot share because its jobs are too long does not take the last slots of
+//     waiting best-effort jobs, unless it states a MaxConcurrency.
 
 const (
-	// bestEffortDivisor keeps this part of the slots from rules 2 and 4, so that no contract stops all other traffic.
+	// bestEffortDivisor keeps this part of the slots from rules 2, 4 and 6, so that no contract stops all other traffic.
 	bestEffortDivisor = 16
 	// minRunFraction of the deadline is a borrowed job's Placement.MinRunTime: the longest execution that P7 covers.
 	minRunFraction = 2.0 / 3
@@ -47,6 +50,8 @@ type terms struct {
 	limit int32
 	// tokenInterval is Placement.TokenInterval.
 	tokenInterval time.Duration
+	// hasMaxConcurrency says that the contract states its concurrency.
+	hasMaxConcurrency bool
 }
 
 // budgets are what the contracts of all shards claim of a pool, in slots and seconds.
@@ -59,15 +64,20 @@ type budgets struct {
 	minNormalSlots int32
 	// minFloorSlots is the sum of the shares plus floorDeviations.
 	minFloorSlots int32
+	// concurrencySum is that of all shards' contracts, after rounding.
+	concurrencySum int32
 	// minDeadline is 0 without contracts.
 	minDeadline, maxDeadline float64
 	// maxShare is the largest slot share, and maxBurstSlots the largest sum of a share and a burst.
 	maxShare, maxBurstSlots float64
 }
 
+// getAssuredLimit returns the slots less those that bestEffortDivisor keeps.
+func (p *pool) getAssuredLimit() int32 { return int32(p.slotCount - p.slotCount/bestEffortDivisor) }
+
 // getSpareSlots counts the reserve as assigned jobs, some of which are in transit.
 func (p *pool) getSpareSlots() int32 {
-	return max(int32(p.slotCount-p.slotCount/bestEffortDivisor)-int32(float64(p.reserve)*(1+min(p.overlap, 1))), 0)
+	return max(p.getAssuredLimit()-p.addTransit(p.reserve), 0)
 }
 
 // getUnusedConcurrency is negative after the concurrency has been lowered.
@@ -78,8 +88,7 @@ func (f *flow) getUnusedConcurrency() int32 {
 // getBurstSlots returns this shard's part of the slots of rule 2. The contracts' peaks rarely coincide, so these can
 // include some of their margins.
 func (p *pool) getBurstSlots() int32 {
-	slotCount := int32(p.slotCount-p.slotCount/bestEffortDivisor) - min(p.reserve, p.minNormalSlots)
-	return int32(int64(max(slotCount, 0)) * int64(p.shardReserve) / int64(max(p.reserve, 1)))
+	return p.getShardPart(p.getAssuredLimit() - min(p.reserve, p.minNormalSlots))
 }
 
 // getMaxBurstSlots replaces getBurstSlots for a contract whose jobs usually end in time.
@@ -92,19 +101,23 @@ func (j *Job) isWithinConcurrency() bool { return j.rank == rankProtected && !j.
 func (f *flow) grantBudget(now protocol.Time, job *Job) bool {
 	p, unused := f.pool, f.getUnusedConcurrency()
 	job.rank, job.isBurst, job.usesBurstSlots, job.mayPreemptBorrowed = rankBorrowed, false, false, false
+	if f.yieldsToBestEffort(job) {
+		return false
+	}
 	// A contract without a whole slot could otherwise never run a job that cannot be preempted.
 	if job.slotCount <= unused || f.concurrency == 0 && f.countAssuredSlots()+job.slotCount == 1 && job.mayPinSlots() {
 		job.rank, job.mayPreemptBorrowed = rankProtected, true
 		return true
 	}
 	f.chargeDebt(now)
-	if job.Conforming && f.grantBurst(job) {
+	if job.Conforming && f.grantBurst(now, job) {
 		job.rank, job.isBurst, job.mayPreemptBorrowed = rankProtected, true, job.isTimely
 		return true
 	}
-	if f.countAssuredSlots() == 0 { // The job is wider than the concurrency, so no wait would protect it.
+	if f.countAssuredSlots() == 0 { // The job is wider than the concurrency.
 		job.mayPreemptBorrowed = job.isTimely
-		return true
+		mayGetBurstSlots := job.Conforming && f.concurrency > 0 && job.slotCount <= p.getMaxBurstSlots()
+		return !mayGetBurstSlots || job.expected <= minRunFraction*f.deadline
 	}
 	limit := p.getSpareSlots() - p.usedBurstSlots + max(unused, 0)
 	if f.debt < f.getDebtLimit() {
@@ -115,25 +128,65 @@ func (f *flow) grantBudget(now protocol.Time, job *Job) bool {
 			p.totals.free-job.slotCount >= p.totals.slots/saturationDivisor)
 }
 
-// grantBurst applies rules 2 and 3, and sets usesBurstSlots.
-func (f *flow) grantBurst(job *Job) bool {
+// yieldsToBestEffort applies rule 6. With a slow commit, the slots that it leaves would mostly be idle.
+func (f *flow) yieldsToBestEffort(job *Job) bool {
 	p := f.pool
+	return f.hasOversizedJobs() && !f.hasMaxConcurrency && float64(f.countAssuredSlots()) > f.share &&
+		p.queuedBestEffort+p.counts[rankBestEffort] > 0 && p.overlap < maxHeadroomOverlap &&
+		p.countAssuredSlots()+p.otherShardShare+job.slotCount > p.getAssuredLimit()
+}
+
+// hasOversizedJobs reports whether the contract's floor of its usual jobs would exceed its slot share.
+func (f *flow) hasOversizedJobs() bool { return f.usualSlotSeconds > shareTolerance*f.pool.nominal }
+
+// grantBurst applies rules 2 and 3, and sets usesBurstSlots.
+func (f *flow) grantBurst(now protocol.Time, job *Job) bool {
+	p, heldSlots := f.pool, f.countAssuredSlots()
 	limit := p.getBurstSlots()
 	if f.debt >= f.getDebtLimit() {
 		limit /= 2
 	} else if job.isTimely {
-		excess := f.countAssuredSlots() - max(f.concurrency, 1) - f.getTransitSlots()
 		endsInTime := job.bound != 0 && job.bound <= minRunFraction*f.deadline
-		if excess+job.slotCount <= 0 && f.concurrency > 0 && !job.isLong ||
-			endsInTime && excess < max(f.burst, 1) && int64(p.countAssuredSlots()+p.otherShardShare) < p.slotCount {
+		isWithinBurst := heldSlots < max(f.concurrency, 1)+f.getTransitSlots()+max(f.burst, 1)
+		if f.concurrency > 0 && !job.isLong && heldSlots+job.slotCount <= f.concurrency+f.countEndedSlots(now) ||
+			endsInTime && isWithinBurst && p.countAssuredSlots()+p.otherShardShare < p.addTransit(int32(p.slotCount)) {
 			return true
 		}
 		if !job.isLong && f.meanExecution != 0 && job.expected <= minRunFraction*f.deadline {
 			limit = max(limit, p.getMaxBurstSlots()-f.getTransitSlots())
+			isProgressing := getSecondsBetween(f.progressAt, now) < job.expected+p.overhead
+			if isProgressing && f.limit > f.concurrency && heldSlots+job.slotCount <= p.addTransit(f.limit)+1 {
+				limit = max(limit, p.getShardPart(p.addTransit(int32(p.slotCount)-p.concurrencySum)))
+			}
 		}
+	}
+	if heldSlots == 0 && f.concurrency > 0 {
+		limit = max(limit, p.getMaxBurstSlots())
 	}
 	job.usesBurstSlots = p.usedBurstSlots+job.slotCount <= limit
 	return job.usesBurstSlots
+}
+
+// addTransit returns the assigned slots that keep slotCount slots busy.
+func (p *pool) addTransit(slotCount int32) int32 {
+	return int32(float64(slotCount) * (1 + min(p.overlap, 1)))
+}
+
+// getShardPart returns this shard's part of slotCount.
+func (p *pool) getShardPart(slotCount int32) int32 {
+	return int32(int64(max(slotCount, 0)) * int64(p.shardReserve) / int64(max(p.reserve, 1)))
+}
+
+// countEndedSlots returns the part of getTransitSlots that the contract's recent outcomes confirm. If its jobs turn
+// long, those that it counted as in transit would all keep running.
+func (f *flow) countEndedSlots(now protocol.Time) int32 {
+	return min(f.getTransitSlots(), int32(math.Ceil(f.getRecentEnds(now)+f.getStrandedSlots())))
+}
+
+// getRecentEnds returns about the slots that the contract has released within the last pool.overhead.
+func (f *flow) getRecentEnds(now protocol.Time) float64 {
+	age := max(getSecondsBetween(f.endedAt, now), 0)
+	return f.recentEnds * math.Exp(-age/max(f.pool.overhead, minDivisorSeconds))
 }
 
 // getTransitSlots returns the contract's assigned jobs that hold no slot: they are in transit, or on a failed worker.
@@ -157,6 +210,12 @@ func (f *flow) chargeDebt(now protocol.Time) {
 		f.debt = min(max(f.debt+added, 0), 2*f.getDebtLimit())
 	}
 	f.indebtedAt = now
+}
+
+// recordEnd follows the release of an assured job's slots.
+func (f *flow) recordEnd(now protocol.Time, job *Job, execution time.Duration) {
+	f.recentEnds, f.endedAt = f.getRecentEnds(now)+float64(job.slotCount), now
+	f.refundDebt(now, job, execution)
 }
 
 // refundDebt takes back the time for which an assured job that ends was assigned, but did not run.
@@ -202,12 +261,12 @@ func (p *pool) mayReclaim(job *Job) bool {
 // The answer is logged, so it rests only on measured times. In doubt it is false, so that P7 covers the job.
 func (f *flow) isOutsideShare(now protocol.Time, job *Job) bool {
 	p := f.pool
-	if f.countAssuredSlots()-f.restoredSlots+f.formerShardSlots+job.slotCount <= f.concurrency ||
-		getSecondsBetween(job.Arrival, now) > f.deadline/3 {
+	fitsConcurrency := f.countAssuredSlots()-f.restoredSlots+f.formerShardSlots+job.slotCount <= f.concurrency
+	if fitsConcurrency && !f.yieldsToBestEffort(job) || getSecondsBetween(job.Arrival, now) > f.deadline/3 {
 		return false
 	}
 	completesNothing := getSecondsBetween(f.progressAt, p.lastCompletion) > p.longSeconds
-	return completesNothing || f.usualSlotSeconds > shareTolerance*p.nominal
+	return completesNothing || f.hasOversizedJobs()
 }
 
 // updateContracts takes, for the pools of models, the largest terms of the current and the scheduled plans, so that
@@ -257,12 +316,13 @@ func (v *inventory) addContracts(p *pool, contracts []catalog.Contract) {
 	budget := catalog.NewSlotBudget(&catalog.Model{
 		ID: p.model, LiveSlots: uint64(p.slotCount), LiveCapacityRPS: p.capacityRPS, LiveCapacityTokens: p.capacityTokens,
 	}, contracts)
-	var shareSum, shardShare, reserve, shardReserve float64
+	var shareSum, shardShare, reserve, shardReserve, concurrencySum float64
 	for index := range contracts {
 		contract := &contracts[index]
 		share, deadline := budget.GetShare(contract), max(contract.Deadline, time.Millisecond).Seconds()
 		ownReserve := budget.GetReserve(contract)
 		shareSum, reserve = shareSum+share, reserve+ownReserve
+		concurrencySum += float64(budget.GetConcurrency(contract))
 		p.minDeadline, p.maxDeadline = min(cmp.Or(p.minDeadline, deadline), deadline), max(p.maxDeadline, deadline)
 		p.maxShare, p.maxBurstSlots = max(p.maxShare, share), max(p.maxBurstSlots, share+float64(contract.Burst))
 		tenant := v.catalog.GetTenant(contract.Tenant)
@@ -283,6 +343,8 @@ func (v *inventory) addContracts(p *pool, contracts []catalog.Contract) {
 			burst:       max(f.burst, int32(min(contract.Burst, math.MaxInt32/4))),
 			limit:       max(f.limit, int32(budget.GetLimit(contract))),
 			concurrency: max(f.concurrency, int32(budget.GetConcurrency(contract))),
+
+			hasMaxConcurrency: f.hasMaxConcurrency || contract.MaxConcurrency != 0,
 		}
 		if rate := contract.MinOutputTokensPerSecond; rate != 0 {
 			f.tokenInterval = toDuration(tokenIntervalFraction / float64(rate))
@@ -290,6 +352,7 @@ func (v *inventory) addContracts(p *pool, contracts []catalog.Contract) {
 	}
 	roundUp := func(slots float64) int32 { return int32(math.Ceil(min(slots, math.MaxInt32/2) - minDivisorSeconds)) }
 	p.reserve, p.shardReserve = max(p.reserve, roundUp(reserve)), max(p.shardReserve, roundUp(shardReserve))
+	p.concurrencySum = max(p.concurrencySum, roundUp(concurrencySum))
 	p.otherShardShare = max(p.otherShardShare, int32(shareSum-shardShare))
 	p.minFloorSlots = max(p.minFloorSlots, roundUp(shareSum+floorDeviations*math.Sqrt(shareSum)))
 	p.minNormalSlots = max(p.minNormalSlots, roundUp(shareSum+max(shareSum/4, stepDeviations*math.Sqrt(shareSum))))

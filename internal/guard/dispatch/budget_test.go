@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,7 +11,6 @@ import (
 	"github.com/floorguard/floorguard/internal/guard/control"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 // submitJobsWithMaxTokens submits jobCount assured jobs, and returns those within the concurrency, oldest first.
@@ -124,29 +124,60 @@ func countPreemptedConformingRequests(c *cluster) (count int) {
 	return count
 }
 
-// The first contract sends a fifth of its floor, and has at most one open request.
-func TestConformingRequestWiderThanItsConcurrencyIsNotPreempted(t *testing.T) {
-	const reason = "conforming requests are preempted"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		s := newScenario(fastCancel, longCommit)
-		s.addTenants(1, tenantSpec{floorRPS: 5, burstSize: 1, sequences: 4, size: newFixedSize(900 * time.Millisecond),
-			isStream: true})
-		s.addContracts(0.79, 0)
-		s.addTenants(1, tenantSpec{rate: 3000, size: drawInteractiveSize})
-		assert.Zero(t, countPreemptedConformingRequests(s.run()), reason)
-	})
+// countPreemptedWideRequests adds a contract that sends a fifth of its floor, and has at most one open request.
+func countPreemptedWideRequests(workerCount int) int {
+	s := newScenario(fastCancel, longCommit)
+	s.workers = workerCount
+	s.addTenants(1, tenantSpec{floorRPS: 5, burstSize: 1, sequences: 4, size: newFixedSize(900 * time.Millisecond),
+		isStream: true})
+	s.addContracts(0.79, 0)
+	s.addTenants(1, tenantSpec{rate: 3000, size: drawInteractiveSize})
+	return countPreemptedConformingRequests(s.run())
 }
 
-// No contract changes, and no worker fails. Any change of placement changes which seeds have a preemption.
+func TestConformingRequestWiderThanItsConcurrencyIsNotPreempted(t *testing.T) {
+	assert.Zero(t, countPreemptedWideRequests(32))
+}
+
+// No contract changes, and no worker fails.
 func TestConformingRequestsThatBecomeLongAreNotPreempted(t *testing.T) {
-	const reason = "conforming requests are preempted"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		for seed := uint64(100_000); seed < 100_100 && !t.Failed(); seed++ {
+	for seed := uint64(100_000); seed < 100_100; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
 			s := newScenario(fastCancel, longCommit).addContractThatTurnsToLongRequests()
 			s.seed, s.runTime = seed, 4*time.Second
-			assert.Zero(t, countPreemptedConformingRequests(s.run()), "%s with seed %d", reason, seed)
-		}
-	})
+			assert.Zero(t, countPreemptedConformingRequests(s.run()))
+		})
+	}
+}
+
+// The floors take 78% of the capacity, half of them in contracts of 16 requests/s.
+func TestSmallContractsMeetTheirDeadlinesInAFloodWithASlowCommit(t *testing.T) {
+	const smallCount = 78
+	for _, omitsMaxTokens := range []bool{false, true} {
+		s := newScenario(fastCancel, longCommit)
+		s.runTime = 6 * time.Second
+		s.addContracts(0.39, 0)
+		first := s.addTenants(smallCount,
+			tenantSpec{floorRPS: 16, rate: 16, size: drawInteractiveSize, omitsMaxTokens: omitsMaxTokens})
+		s.addTenants(1, tenantSpec{rate: 4000, size: drawInteractiveSize})
+		sum := s.run().sumTenants(first, first+smallCount)
+		assert.GreaterOrEqual(t, sum.getOnTimeShare(), 0.999, "omitsMaxTokens %v", omitsMaxTokens)
+	}
+}
+
+// getBestEffortShareBesideAFullContract returns the completed part of a best-effort tenant's requests. The floor takes
+// 78% of the capacity, and its requests need 100 ms instead of the declared 80.
+func getBestEffortShareBesideAFullContract(commitDelay time.Duration) float64 {
+	s := newScenario(fastCancel, commitDelay)
+	s.runTime = 4 * time.Second
+	s.addTenants(1, tenantSpec{floorRPS: 2500, rate: 2500, size: newFixedSize(100 * time.Millisecond)})
+	s.addTenants(1, tenantSpec{rate: 1000, size: drawInteractiveSize})
+	return s.run().tenantResults[1].getCompletedShare()
+}
+
+func TestContractBeyondItsSlotShareLeavesSlotsForBestEffortRequests(t *testing.T) {
+	assert.Greater(t, getBestEffortShareBesideAFullContract(shortCommit), 0.05)
 }
 
 func TestBurstsFarFromTheGuardsAreNotPreempted(t *testing.T) {

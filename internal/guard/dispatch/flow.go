@@ -17,6 +17,9 @@ type flow struct {
 	// debt is the slot-seconds that the contract has used beyond its concurrency, up to indebtedAt.
 	debt       float64
 	indebtedAt protocol.Time
+	// recentEnds is getRecentEnds at endedAt.
+	recentEnds float64
+	endedAt    protocol.Time
 	// formerShardSlots is the protected slots of the contract's jobs on its former shards.
 	formerShardSlots int32
 	// restoredSlots is the slots of jobs that an earlier leader assigned. They may have ended long ago.

@@ -10,29 +10,33 @@ import (
 	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
-// The floor takes 78% of the capacity, and its requests need 100 ms instead of the declared 80.
-func TestContractBeyondItsSlotShareLeavesSlotsForBestEffortRequests(t *testing.T) {
+func TestContractBeyondItsSlotShareLeavesBestEffortSlotsWithASlowCommit(t *testing.T) {
 	const reason = "best-effort requests get no slot"
 	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		s := newScenario(fastCancel, shortCommit)
-		s.runTime = 4 * time.Second
-		s.addTenants(1, tenantSpec{floorRPS: 2500, rate: 2500, size: newFixedSize(100 * time.Millisecond)})
-		s.addTenants(1, tenantSpec{rate: 1000, size: drawInteractiveSize})
-		assert.Greater(t, s.run().tenantResults[1].getCompletedShare(), 0.05, reason)
+		assert.Greater(t, getBestEffortShareBesideAFullContract(longCommit), 0.05, reason)
 	})
 }
 
-// The floors take 78% of the capacity, half of them in contracts of 16 requests/s.
-func TestSmallContractsMeetTheirDeadlinesInAFloodWithASlowCommit(t *testing.T) {
-	const reason = "small contracts are late"
+func TestConformingRequestWiderThanAllBurstSlotsIsNotPreempted(t *testing.T) {
+	const reason = "conforming requests are preempted"
 	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		const smallCount = 78
+		assert.Zero(t, countPreemptedWideRequests(8), reason)
+	})
+}
+
+// The floors take 78% of the capacity. Half of the contracts of 16 requests/s turn.
+func TestManyContractsThatTurnToLongRequestsDelayNoOther(t *testing.T) {
+	const reason, smallCount = "other contracts are late", 39
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
 		s := newScenario(fastCancel, longCommit)
 		s.runTime = 6 * time.Second
 		s.addContracts(0.39, 0)
-		first := s.addTenants(smallCount, tenantSpec{floorRPS: 16, rate: 16, size: drawInteractiveSize})
+		s.addTenants(smallCount, tenantSpec{floorRPS: 16, rate: 16, size: drawInteractiveSize})
+		for range smallCount {
+			s.addTenants(1, newTenantThatTurnsToLongRequests(16))
+		}
 		s.addTenants(1, tenantSpec{rate: 4000, size: drawInteractiveSize})
-		sum := s.run().sumTenants(first, first+smallCount)
+		sum := s.run().sumTenants(0, contractCount+smallCount)
 		assert.GreaterOrEqual(t, sum.getOnTimeShare(), 0.999, reason)
 	})
 }
