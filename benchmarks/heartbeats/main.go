@@ -31,7 +31,8 @@ var (
 
 // process is one emulated worker process.
 type process struct {
-	endpoint *transport.Endpoint
+	heartbeats protocol.Heartbeats
+	endpoint   *transport.Endpoint
 
 	mutex    sync.Mutex // protects the fields below
 	host     *core.Host
@@ -62,8 +63,10 @@ func (p *process) update(change func(now time.Duration)) {
 func readClock() protocol.Time { return protocol.Time(time.Now().UnixMicro()) }
 
 func (p *process) sendHeartbeats(conns []*transport.Conn, shouldPing bool) {
-	heartbeats := &protocol.Heartbeats{Process: p.endpoint.Incarnation, SentAt: p.host.EstimateLeaseClock(readClock()),
-		Workers: p.host.BuildHeartbeats(nil)}
+	heartbeats := &p.heartbeats
+	heartbeats.Process, heartbeats.SentAt = p.endpoint.Incarnation, p.host.EstimateLeaseClock(readClock())
+	heartbeats.Workers = p.host.BuildHeartbeats(heartbeats.Workers[:0])
+	guardlink.UpdatePadding(heartbeats, shouldPing)
 	for _, conn := range conns {
 		if conn.Enqueue(protocol.FrameHeartbeats, heartbeats); shouldPing {
 			conn.Enqueue(protocol.FramePing, &protocol.Ping{})

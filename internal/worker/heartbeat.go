@@ -91,6 +91,7 @@ func (s *heartbeatSender) sendHeartbeats(conns []*transport.Conn, shouldPing boo
 	s.heartbeats.PreparedStore = s.agent.stores.pending.preparedURL
 	s.heartbeats.RequestsStop = s.agent.requestsStop
 	s.agent.mutex.Unlock()
+	guardlink.UpdatePadding(&s.heartbeats, shouldPing)
 	for _, conn := range conns {
 		conn.Enqueue(protocol.FrameHeartbeats, &s.heartbeats)
 		if shouldPing {

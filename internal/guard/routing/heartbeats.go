@@ -101,7 +101,9 @@ func (q *heartbeatQueue) isLeaderAnswering(now time.Duration, isCatalogCurrent b
 
 func (s *Server[C]) handleHeartbeats(payload []byte) error {
 	return HandleMessage(payload, func(heartbeats *protocol.Heartbeats) {
-		if s.heartbeats.addHeartbeats(heartbeats, len(payload)) {
+		byteCount := len(payload) - len(heartbeats.Padding)
+		heartbeats.Padding = nil
+		if s.heartbeats.addHeartbeats(heartbeats, byteCount) {
 			s.process.ScheduleSummaries()
 		}
 	})

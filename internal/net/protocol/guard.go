@@ -213,7 +213,15 @@ type Heartbeats struct {
 	RequestsStop bool
 	// PreparedStore is Leases.PendingResultStore once the process has written to it, or "". It needs cluster version 1.
 	PreparedStore string
+	// Padding is empty or LinkPadding, and the guard removes it. It needs cluster version 1.
+	Padding []byte
+	// RequestsPadding asks for Leases.Padding in the answer. It needs cluster version 1.
+	RequestsPadding bool
 }
+
+// LinkPadding makes a message fill a packet of 1,500 bytes, so that a link which drops such packets renews no lease.
+// It must not be modified.
+var LinkPadding = make([]byte, 1500)
 
 // Code implements codec.Codable.
 func (h *Heartbeats) Code(c *codec.Coder) {
@@ -224,6 +232,12 @@ func (h *Heartbeats) Code(c *codec.Coder) {
 	codec.String(c, &h.StoreProblem)
 	codec.Flags(c, &h.RequestsStop)
 	codeStoreURL(c, &h.PreparedStore)
+	if c.GetClusterVersion() >= 1 {
+		codec.Bytes(c, &h.Padding)
+		codec.Flags(c, &h.RequestsPadding)
+	} else if c.IsDecoding() {
+		h.Padding, h.RequestsPadding = nil, false
+	}
 }
 
 // codeStoreURL codes a field that cluster version 0 lacks.
@@ -350,6 +364,8 @@ type Leases struct {
 	RequestsStoreProbe bool
 	// OldestResultWindow is the window before which no client can ask for a result.
 	OldestResultWindow Window
+	// Padding is LinkPadding in the answer to Heartbeats.RequestsPadding. It needs cluster version 1.
+	Padding []byte
 }
 
 // Code implements codec.Codable.
@@ -363,8 +379,9 @@ func (l *Leases) Code(c *codec.Coder) {
 	codeStoreURL(c, &l.PendingResultStore)
 	if c.GetClusterVersion() >= 1 {
 		codec.Flags(c, &l.RequestsStoreProbe)
+		codec.Bytes(c, &l.Padding)
 	} else if c.IsDecoding() {
-		l.RequestsStoreProbe = false
+		l.RequestsStoreProbe, l.Padding = false, nil
 	}
 	codec.Int(c, &l.OldestResultWindow)
 	codec.SliceFunc(c, &l.SilentShards, codec.Uint[ShardID])

@@ -61,7 +61,10 @@ func (a *SummaryAnswer) ListLeases(summary *HeartbeatSummary) iter.Seq[*Leases] 
 		leases.Workers = nil
 		for position := range summary.Processes {
 			process := &summary.Processes[position]
-			leases.Process, leases.Workers = process.Process, leases.Workers[:0]
+			leases.Process, leases.Workers, leases.Padding = process.Process, leases.Workers[:0], nil
+			if process.RequestsPadding {
+				leases.Padding = LinkPadding
+			}
 			for position := range process.Workers {
 				lease := NewPlainLease(process.Workers[position].Incarnation)
 				if len(exceptions) > 0 && exceptions[0].Index == index {

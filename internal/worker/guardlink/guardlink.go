@@ -40,6 +40,7 @@ type Selector[C comparable] struct {
 	guards    []guardState[C]
 	// answeredIndex is the guard of the last answer, or -1.
 	answeredIndex int
+	lastPongAt    time.Duration
 	search
 	isAwaitingAnswer bool
 	// The fields below are valid while isAwaitingAnswer. resendAt is 0 unless a resend is scheduled.
@@ -170,7 +171,7 @@ func (s *Selector[C]) HandlePong(now time.Duration, index int, conn C, shouldSta
 	if guard.isActive && !guard.isWritable() {
 		s.resendAt = now
 	}
-	guard.unansweredPingCount = 0
+	guard.unansweredPingCount, s.lastPongAt = 0, now
 	if !guard.isActive || !s.isAwaitingAnswer {
 		return
 	}

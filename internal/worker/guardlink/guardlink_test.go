@@ -20,6 +20,8 @@ const (
 	paused
 	// busy returns a greeting after busyGreetingDelay.
 	busy
+	// stalling returns a greeting at once, and never finishes the handshake.
+	stalling
 )
 
 const busyGreetingDelay = 300 * time.Millisecond
@@ -93,6 +95,10 @@ func (f *fixture) dial(index int) {
 		f.HandleDialFailure(index)
 	case response == busy:
 		f.lateGreetings[f.now+busyGreetingDelay] = append(f.lateGreetings[f.now+busyGreetingDelay], index)
+	case response == stalling:
+		if !f.HandleGreeting(f.now, index) {
+			f.HandleDialFailure(index)
+		}
 	case response == prompt:
 		f.greet(index)
 	}
@@ -320,4 +326,35 @@ func TestDirectorySpreadsWorkersAndKeepsIndexes(t *testing.T) {
 		firstPreferred[guards.Preferred[0]] = true
 	}
 	require.Equal(t, map[int]bool{2: true, 3: true}, firstPreferred)
+}
+
+func TestStalledHandshakesDelayTheSearchOnlyWhileAGuardReturnsPongs(t *testing.T) {
+	for _, hasPongs := range []bool{false, true} {
+		const routeIndex = 6
+		f := newFixture(t, 7)
+		f.guards.Voters = []int{0, 1, 2}
+		f.SetGuards(f.now, f.guards)
+		f.defaultBehavior, f.behaviors[routeIndex] = stalling, prompt
+		for range 5 {
+			if f.beginHeartbeats(); hasPongs {
+				f.pong(1, false)
+			}
+			f.advanceTime(protocol.HeartbeatInterval)
+		}
+		if hasPongs {
+			require.Equal(t, []int{0, 1, 2}, f.dialedIndexes, "the guards are busy with handshakes")
+		} else {
+			require.Contains(t, f.connectedIndexes, routeIndex)
+		}
+	}
+}
+
+func TestEveryOtherAnsweredHeartbeatIsPadded(t *testing.T) {
+	var heartbeats protocol.Heartbeats
+	var paddingLengths []int
+	for _, shouldPing := range []bool{false, false, false, true, true, false} {
+		guardlink.UpdatePadding(&heartbeats, shouldPing)
+		paddingLengths = append(paddingLengths, len(heartbeats.Padding))
+	}
+	require.Equal(t, []int{1500, 0, 1500, 0, 0, 1500}, paddingLengths)
 }

@@ -132,9 +132,7 @@ func (s *Selector[C]) BeginDials(now time.Duration) (indexes []int) {
 			s.disconnect(index)
 		}
 	}
-	busyCount := s.countAllGuards(func(guard *guardState[C]) bool {
-		return guard.phase == phaseGreeting || guard.phase == phaseHandshaking || guard.isBusy && guard.isActive
-	})
+	busyCount := s.countBusyGuards(now)
 	if now < s.stayUntil || now-s.triedAt < s.getBusyDelay(busyCount) {
 		return nil
 	}
@@ -156,6 +154,17 @@ func (s *Selector[C]) BeginDials(now time.Duration) (indexes []int) {
 		s.closeFarConn()
 	}
 	return indexes
+}
+
+// countBusyGuards counts the guards that are slow to finish a dial. Guards that only lack the time for handshakes still
+// return pongs. So while all open connections are silent, a stalled handshake shows a failed route instead.
+func (s *Selector[C]) countBusyGuards(now time.Duration) int {
+	areConnsSilent := s.answeredIndex >= 0 && s.guards[s.answeredIndex].phase == phaseConnected &&
+		now-max(s.lastPongAt, s.awaitingSince) >= answerTimeout
+	return s.countAllGuards(func(guard *guardState[C]) bool {
+		return guard.phase == phaseGreeting || guard.phase == phaseHandshaking && !areConnsSilent ||
+			guard.isBusy && guard.isActive
+	})
 }
 
 func (s *Selector[C]) countAllGuards(isCounted func(*guardState[C]) bool) int {
