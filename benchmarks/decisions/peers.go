@@ -93,6 +93,8 @@ func (g *gateway) SendToGuard(guard *lifecycle.Guard, frame protocol.Frame, mess
 
 func (g *gateway) DialWorker(link *lifecycle.Link) { g.dialed = append(g.dialed, link) }
 
+func (g *gateway) TestWorkerRoute(*lifecycle.Link) {}
+
 func (g *gateway) CloseWorker(*lifecycle.Link) {}
 
 func (g *gateway) SendToWorker(link *lifecycle.Link, _ protocol.Frame, message codec.Codable) {

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"math"
 	"net/http"
 	"strings"
 	"testing"
@@ -26,22 +25,6 @@ func TestWorkerWhosePortDropsLargePacketsStopsCounting(t *testing.T) {
 		for range 4 { // On a busy machine the worker can lose its lease for a moment.
 			time.Sleep(time.Second)
 			require.Zero(t, c.getStatus().Models[0].LiveCapacityRPS, reason)
-		}
-	})
-}
-
-func TestRequestAfterAHealedPartitionIsOnTime(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "if TCP's next retransmission is late", func(t *testing.T) {
-		c, proxy := startClusterWithLossyWorker(t)
-		for _, partitionMs := range []time.Duration{700, 1500, 3200} {
-			proxy.setMaxPacketBytes(0)
-			go c.sendPrompt("acme", "sim", "during the partition")
-			time.Sleep(partitionMs * time.Millisecond)
-			proxy.setMaxPacketBytes(math.MaxUint32)
-			start := time.Now()
-			require.Equal(t, http.StatusOK, c.sendPrompt("acme", "sim", "after it"))
-			require.Less(t, time.Since(start), 300*time.Millisecond, "after a partition of %d ms", partitionMs)
-			time.Sleep(3 * time.Second)
 		}
 	})
 }

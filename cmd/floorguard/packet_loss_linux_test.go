@@ -8,6 +8,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -131,4 +132,27 @@ func TestWorkerWhoseLinkDropsLargePacketsStopsCounting(t *testing.T) {
 			waitForCapacity(true)
 		})
 	}
+}
+
+// TCP alone sends its next SYN 0.9 s after this partition ends, in every attempt. A busy machine can delay one attempt.
+func TestRequestAfterAHealedPartitionIsOnTime(t *testing.T) {
+	t.Parallel()
+	c, proxy := startClusterWithLossyWorker(t)
+	var latencies []time.Duration
+	for range 10 {
+		proxy.setMaxPacketBytes(0)
+		statusCodes := make(chan int, 1)
+		go func() { statusCodes <- c.sendPrompt("acme", "sim", "during the partition") }()
+		time.Sleep(3100 * time.Millisecond)
+		proxy.setMaxPacketBytes(math.MaxUint32)
+		start := time.Now()
+		statusCode := c.sendPrompt("acme", "sim", "after it")
+		latencies = append(latencies, time.Since(start))
+		<-statusCodes
+		if statusCode == http.StatusOK && latencies[len(latencies)-1] < 500*time.Millisecond {
+			return
+		}
+		c.waitForCompletionStatus(c.file.APIKeys["acme"], http.StatusOK)
+	}
+	t.Fatalf("no request completed within 500 ms; the latencies were %v", latencies)
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/gateway/lifecycle"
@@ -44,6 +45,8 @@ func (g *gateway) sampleSegments(p *peer, now time.Duration) {
 type peerAttachment struct {
 	cancel  context.CancelFunc
 	current *peer // protected by gateway.mutex
+	// hasTCPConnection is set when a worker's kernel has accepted the dial.
+	hasTCPConnection atomic.Bool
 }
 
 func (g *gateway) attachPeer(attachment *any) (context.Context, *peerAttachment) {
@@ -166,7 +169,7 @@ func (g *gateway) SendToGuard(guard *lifecycle.Guard, frame protocol.Frame, mess
 func (g *gateway) DialWorker(link *lifecycle.Link) {
 	ctx, attached := g.attachPeer(&link.Attachment)
 	g.goroutines.Go(func() {
-		conn, err := g.endpoint.Dial(ctx, link.Address, pki.RoleWorker)
+		conn, err := g.endpoint.Dial(attached.traceConnect(ctx), link.Address, pki.RoleWorker)
 		if err == nil {
 			context.AfterFunc(ctx, conn.Close)
 			if link.IsBulk() {

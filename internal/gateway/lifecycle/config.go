@@ -63,6 +63,9 @@ type Output interface {
 	DialWorker(*Link)
 	// CloseWorker ends the link's dial or connection.
 	CloseWorker(*Link)
+	// TestWorkerRoute does nothing unless the link's TCP waits for a retransmission. It calls HandleHealedRoute if
+	// another TCP connection then opens within RouteTestInterval, while the link still waits.
+	TestWorkerRoute(*Link)
 	SendToWorker(*Link, protocol.Frame, codec.Codable)
 
 	// Admit says that the request holds a ticket.

@@ -30,6 +30,7 @@ type sentBatch struct {
 // harness drives a Machine in virtual time. Its guards answer Pings, publish the
 // catalog and acknowledge batches; each test supplies the Updates and the workers' replies.
 type harness struct {
+	routeTests []*Link
 	*Machine
 	storeReads []StoreRead
 	onFinish   func(*Request)
@@ -394,6 +395,8 @@ func (h *harness) SendToGuard(guard *Guard, frame protocol.Frame, message codec.
 }
 
 func (h *harness) DialWorker(link *Link) { h.dialed = append(h.dialed, link) }
+
+func (h *harness) TestWorkerRoute(link *Link) { h.routeTests = append(h.routeTests, link) }
 
 func (h *harness) CloseWorker(link *Link) { link.Attachment = "closed" }
 

@@ -35,6 +35,8 @@ type Link struct {
 	// suspected says that the Ping is overdue, or that the dial is one of linkPool.redial.
 	// The link then takes no new assignment.
 	suspected bool
+	// nextRouteTestAt is the earliest time of the next Output.TestWorkerRoute.
+	nextRouteTestAt time.Duration
 	// hasHeldCalls says that calls may wait for the answer to that Ping.
 	hasHeldCalls bool
 	acks         ackQueue

@@ -25,6 +25,8 @@ type linkPool struct {
 	nextScan  time.Duration
 	nextCheck time.Duration // see holdCall
 	predialer predialer
+	// routeTestCredit is the rest of this tick's route tests, and healedRouteCount counts the successes since that tick.
+	routeTestCredit, healedRouteCount int
 }
 
 // linkUser is the part of WorkerClient that a linkPool calls.
@@ -163,6 +165,7 @@ func (p *linkPool) tick() {
 	}
 	p.nextScan = p.now + linkTickInterval
 	p.predial()
+	p.routeTestCredit, p.healedRouteCount = routeTestsPerTick+routeTestsPerSuccess*p.healedRouteCount, 0
 	ownDelay := p.getOwnDelay()
 	for _, link := range p.all {
 		if link.acks.isFlushDue(p.now) {
@@ -174,6 +177,7 @@ func (p *linkPool) tick() {
 		}
 		if !link.connected || len(link.getCalls()) > 0 || link.suspected {
 			p.checkSilence(link, ownDelay)
+			p.testRoute(link)
 		} else if p.now-link.usedAt > linkIdleTimeout && !p.predialer.nameSet[link.name] {
 			p.close(link)
 		}

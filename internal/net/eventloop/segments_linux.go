@@ -9,3 +9,9 @@ func (s *Socket) CountSegments() (sentCount, retransmittedCount uint32, ok bool)
 	ok = s.readTCPInfo(&info)
 	return info.Data_segs_out, info.Total_retrans, ok
 }
+
+// IsRetransmitting reports whether the oldest unacknowledged segment has timed out. It costs a system call.
+func (s *Socket) IsRetransmitting() bool {
+	var info unix.TCPInfo
+	return s.readTCPInfo(&info) && info.Retransmits > 0
+}

@@ -77,6 +77,9 @@ func (c *Conn) CountSegments() (sentCount, retransmittedCount uint32, ok bool) {
 	return c.socket.Conn.(*eventloop.Socket).CountSegments()
 }
 
+// IsRetransmitting is eventloop.Socket.IsRetransmitting, with the same requirement as CountSegments.
+func (c *Conn) IsRetransmitting() bool { return c.socket.Conn.(*eventloop.Socket).IsRetransmitting() }
+
 // GetPeerLimits returns the limits in the peer's certificate.
 func (c *Conn) GetPeerLimits() pki.Limits { return pki.GetLimits(c.socket.expiry.Load().watch.Peer) }
 

@@ -127,6 +127,9 @@ func (g *gateway) DialWorker(link *lifecycle.Link) {
 }
 
 // CloseWorker implements lifecycle.Output.
+// TestWorkerRoute does nothing, because simulated connections have no retransmission timeout.
+func (g *gateway) TestWorkerRoute(*lifecycle.Link) {}
+
 func (g *gateway) CloseWorker(link *lifecycle.Link) {
 	if connected, ok := link.Attachment.(*socket); ok {
 		connected.Close()
