@@ -39,6 +39,7 @@ type Link struct {
 	nextRouteTestAt time.Duration
 	// hasHeldCalls says that calls may wait for the answer to that Ping.
 	hasHeldCalls bool
+	streamCheck  streamCheck
 	acks         ackQueue
 	// streamGap is that of the last protocol.LinkOptions. hasStream says that it has had a stream since it had no call.
 	streamGap time.Duration
@@ -82,7 +83,8 @@ func (l *Link) endCall(now time.Duration) { l.usedAt = now }
 // confirmCall takes the handle of a call that the worker has answered.
 func (l *Link) confirmCall(handle uint64) { l.confirmedCall = max(l.confirmedCall, handle) }
 
-func (l *Link) recordPong() {
+func (l *Link) recordPong(uptime time.Duration) {
+	l.streamCheck.recordPong(uptime)
 	l.pendingPingCount = max(l.pendingPingCount-1, 0)
 	l.confirmCall(l.pingedCall)
 }

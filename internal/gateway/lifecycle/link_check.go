@@ -16,17 +16,52 @@ const (
 	linkCheckBurst    = 32
 )
 
+// streamCheck is the check of a link with streams. Their output continues while the worker receives nothing, so only a
+// pong ends it. Its times are in uptime.
+type streamCheck struct {
+	// pingedAt is 0 without an unanswered check.
+	pingedAt, lastPongAt time.Duration
+	// isSlow says that the last check took over quietLinkTime. Its pong may have waited behind output, so the next
+	// check holds no call.
+	isSlow bool
+}
+
+func (c *streamCheck) isHolding() bool { return c.pingedAt != 0 && !c.isSlow }
+
+func (c *streamCheck) recordPong(uptime time.Duration) {
+	if c.pingedAt != 0 {
+		c.isSlow = uptime-c.pingedAt > quietLinkTime
+	}
+	c.pingedAt, c.lastPongAt = 0, uptime
+}
+
 // holdCall reports whether a first Dispatch must wait for a frame on its connected link, and asks for one.
 func (p *linkPool) holdCall(link *Link, hasDeadline bool) bool {
-	if link.pingedAt == 0 {
-		if p.uptime-link.lastReceivedAt < quietLinkTime || !hasDeadline || p.now < p.nextCheck {
-			return false
-		}
+	check := &link.streamCheck
+	isQuiet := p.uptime-link.lastReceivedAt >= quietLinkTime
+	needsPong := link.hasStream && check.pingedAt == 0 && p.uptime-check.lastPongAt >= quietLinkTime
+	if hasDeadline && link.pingedAt == 0 && (isQuiet || needsPong) && p.now >= p.nextCheck {
 		p.nextCheck = max(p.nextCheck, p.now-linkCheckBurst*linkCheckInterval) + linkCheckInterval
-		p.pingSilentLink(link)
+		if isQuiet {
+			p.pingSilentLink(link)
+		} else {
+			p.sendPing(link)
+		}
 	}
-	link.hasHeldCalls = true
-	return true
+	if hasDeadline && needsPong && link.pendingPingCount > 0 {
+		check.pingedAt = p.uptime
+	}
+	isHeld := link.pingedAt != 0 || hasDeadline && check.isHolding()
+	link.hasHeldCalls = link.hasHeldCalls || isHeld
+	return isHeld
+}
+
+// expireStreamCheck gives up the held calls of a link that has output but no pong.
+func (p *linkPool) expireStreamCheck(link *Link, ownDelay time.Duration) {
+	if check := &link.streamCheck; link.hasHeldCalls && check.isHolding() &&
+		p.uptime-check.pingedAt >= link.getTimeout(ownDelay, maxLinkPongTimeout) {
+		p.failHeldCalls(link)
+	}
 }
 
 // writeHeldCalls follows a frame on a link with hasHeldCalls.
@@ -39,7 +74,7 @@ func (p *linkPool) writeHeldCalls(link *Link) {
 	}
 }
 
-// failHeldCalls gives up the held calls of a suspected link.
+// failHeldCalls gives up the held calls of a link whose pong is overdue.
 func (p *linkPool) failHeldCalls(link *Link) {
 	link.hasHeldCalls = false
 	for _, request := range slices.Backward(link.getCalls()) { // failCall moves only the last element.

@@ -177,6 +177,7 @@ func (p *linkPool) tick() {
 		}
 		if !link.connected || len(link.getCalls()) > 0 || link.suspected {
 			p.checkSilence(link, ownDelay)
+			p.expireStreamCheck(link, ownDelay)
 			p.testRoute(link)
 		} else if p.now-link.usedAt > linkIdleTimeout && !p.predialer.nameSet[link.name] {
 			p.close(link)

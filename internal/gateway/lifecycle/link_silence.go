@@ -29,7 +29,7 @@ func (p *linkPool) recordFrame(link *Link) {
 	}
 	link.lastReceivedAt = p.uptime
 	link.resetSilence(p.uptime)
-	if link.hasHeldCalls {
+	if link.hasHeldCalls && !link.streamCheck.isHolding() {
 		p.writeHeldCalls(link)
 	}
 }

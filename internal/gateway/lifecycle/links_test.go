@@ -215,10 +215,8 @@ func TestRedialEndsAfterARefusalOrTheWorkersLoss(t *testing.T) {
 
 // assignConforming assigns a new conforming request to worker 1, after a quiet period on its link.
 func (h *harness) assignConforming(assignment protocol.AssignmentID) {
-	request := h.submit(newRequest(assuredTenant))
 	h.runFor(quietLinkTime)
-	h.update(request, protocol.Update{State: protocol.StateAssigned, Worker: 1, Class: protocol.Assured,
-		Assignment: protocol.Assignment{ID: assignment, Deadline: time.Second}})
+	h.assignConformingAtOnce(assignment)
 }
 
 func TestConformingRequestIsWrittenOnceAQuietLinkAnswers(t *testing.T) {
@@ -244,4 +242,57 @@ func TestRequestForAFailedWorkerIsProvenUndelivered(t *testing.T) {
 		h.takeReportKinds())
 	h.Workers.HandleWorkerPong(h.time, link)
 	require.Len(t, h.dispatches, 1)
+}
+
+// startStream returns a link with a running stream, and a function that delivers frames on it for a duration.
+func (h *harness) startStream() (link *Link, receiveFrames func(time.Duration)) {
+	stream := newRequest(assuredTenant)
+	stream.Attempt.Stream = true
+	link = h.startRunning(stream)
+	return link, func(duration time.Duration) {
+		for end := h.time + duration; h.time < end; {
+			h.runFor(quietLinkTime / 2)
+			h.Workers.HandleChunk(h.time, link, &protocol.Chunk{Kind: protocol.ChunkPushed})
+		}
+	}
+}
+
+func TestOutputOfAStreamDoesNotProveThatAWorkerReceives(t *testing.T) {
+	for name, isQuiet := range map[string]bool{"between two chunks": true, "just after a chunk": false} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, 1, RouteDirect)
+			link, receiveFrames := h.startStream()
+			receiveFrames(2 * quietLinkTime)
+			if isQuiet {
+				h.runFor(quietLinkTime)
+			}
+			h.assignConformingAtOnce(2)
+			receiveFrames(minLinkTimeout + linkTickInterval)
+			require.Equal(t, []protocol.ReportKind{protocol.ReportUndelivered}, h.takeReportKinds())
+			require.Len(t, h.dispatches, 1)
+			require.False(t, link.isSuspected(), "the stream continues")
+		})
+	}
+}
+
+func TestStreamLinkHoldsCallsOnlyWhileItsPongsArePrompt(t *testing.T) {
+	h := newHarness(t, 1, RouteDirect)
+	link, receiveFrames := h.startStream()
+	for index, step := range []struct {
+		isHeld    bool
+		pongDelay time.Duration
+	}{{true, 0}, {true, 3 * quietLinkTime}, {false, 3 * quietLinkTime}, {false, 0}, {true, 0}} {
+		receiveFrames(2 * quietLinkTime)
+		h.assignConformingAtOnce(protocol.AssignmentID(index + 2))
+		require.Equal(t, step.isHeld, len(h.dispatches) == index+1, "step %d", index)
+		receiveFrames(step.pongDelay)
+		h.Workers.HandleWorkerPong(h.time, link)
+		require.Len(t, h.dispatches, index+2)
+	}
+	require.Empty(t, h.takeReportKinds())
+}
+
+func (h *harness) assignConformingAtOnce(assignment protocol.AssignmentID) {
+	h.update(h.submit(newRequest(assuredTenant)), protocol.Update{State: protocol.StateAssigned, Worker: 1,
+		Class: protocol.Assured, Assignment: protocol.Assignment{ID: assignment, Deadline: time.Second}})
 }

@@ -118,8 +118,9 @@ func (w *WorkerClient) findCall(now time.Duration, link *Link, handle uint64) *R
 
 // HandleWorkerPong reports that the worker process answered.
 func (w *WorkerClient) HandleWorkerPong(now time.Duration, link *Link) {
-	w.recordFrame(now, link)
-	link.recordPong()
+	w.setTime(now)
+	link.recordPong(w.uptime)
+	w.links.recordFrame(link)
 	w.calls.completeProbe(link)
 }
 
