@@ -39,11 +39,11 @@ func (r *stallReporter) setStatus(isStalled, isLeaderAnswering bool) {
 }
 
 // handlePing takes a ping of a worker process, and reports whether that should stay.
-func (r *stallReporter) handlePing(process protocol.Incarnation, ping *protocol.Ping) bool {
+func (r *stallReporter) handlePing(process protocol.Incarnation, ping *protocol.Ping, isLastAnswerOld bool) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.isRefuted = r.isStalled && (r.isRefuted || ping.IsAnsweredElsewhere)
-	if r.isLeaderAnswering {
+	if r.isLeaderAnswering && !isLastAnswerOld {
 		return true
 	}
 	if !r.isStalled || r.isRefuted || slices.Contains(r.probes, process) {
@@ -54,6 +54,12 @@ func (r *stallReporter) handlePing(process protocol.Incarnation, ping *protocol.
 		return false
 	}
 	return true
+}
+
+// adviseWorker returns protocol.Pong.ShouldWorkerStay.
+func (s *Server[C]) adviseWorker(process protocol.Incarnation, ping *protocol.Ping) bool {
+	_, wall := s.process.ReadClocks()
+	return s.stall.handlePing(process, ping, s.heartbeats.isLastAnswerOld(wall))
 }
 
 func isCatalogCurrent(now, catalogTime protocol.Time) bool {

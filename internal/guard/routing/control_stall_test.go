@@ -48,7 +48,7 @@ func TestStallIsReportedToAllButTheProbesUntilOneIsAnsweredElsewhere(t *testing.
 	var reporter stallReporter
 	listAdvice := func() (advice []bool) {
 		for process := range protocol.Incarnation(maxProbeCount + 1) {
-			advice = append(advice, reporter.handlePing(process, &protocol.Ping{}))
+			advice = append(advice, reporter.handlePing(process, &protocol.Ping{}, false))
 		}
 		return advice
 	}
@@ -60,7 +60,7 @@ func TestStallIsReportedToAllButTheProbesUntilOneIsAnsweredElsewhere(t *testing.
 		reporter.setStatus(true, false)
 		require.Equal(t, []bool{false, false, false, true}, listAdvice())
 		require.Equal(t, []bool{false, false, false, true}, listAdvice())
-		reporter.handlePing(0, &protocol.Ping{IsAnsweredElsewhere: true})
+		reporter.handlePing(0, &protocol.Ping{IsAnsweredElsewhere: true}, false)
 		reporter.setStatus(true, false)
 		require.NotContains(t, listAdvice(), true)
 	}
@@ -70,7 +70,7 @@ func TestLeaderCountsAsAnsweringBrieflyAfterAnAnswerOrAnElection(t *testing.T) {
 	var queue heartbeatQueue
 	require.False(t, queue.isLeaderAnswering(time.Second, true))
 	queue.addHeartbeats(&protocol.Heartbeats{}, 1)
-	queue.takeAnsweredSummary(queue.takeSummaries(time.Second, 1)[0].Sequence)
+	queue.takeAnsweredSummary(queue.takeSummaries(time.Second, 1)[0].Sequence, 1)
 	require.True(t, queue.isLeaderAnswering(2*time.Second, true))
 	require.False(t, queue.isLeaderAnswering(2*time.Second+maxAnswerGap, false))
 	require.True(t, queue.isLeaderAnswering(3*time.Second, true))

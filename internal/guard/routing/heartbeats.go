@@ -36,6 +36,8 @@ type heartbeatQueue struct {
 	// hasNewAnswer is set by each answer, and answeredAt is when isLeaderAnswering last found it set.
 	hasNewAnswer, wasCatalogStale bool
 	answeredAt                    time.Duration
+	// idleSince is the wall time of the last answer if no other heartbeat was waiting then, and otherwise 0.
+	idleSince protocol.Time
 }
 
 type sentSummary struct {
@@ -75,7 +77,7 @@ func (q *heartbeatQueue) takeSummaries(now time.Duration, wall protocol.Time) (s
 }
 
 // takeAnsweredSummary returns nil if the summary has been dropped.
-func (q *heartbeatQueue) takeAnsweredSummary(sequence uint64) *protocol.HeartbeatSummary {
+func (q *heartbeatQueue) takeAnsweredSummary(sequence uint64, wall protocol.Time) *protocol.HeartbeatSummary {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	index := slices.IndexFunc(q.sent, func(sent sentSummary) bool { return sent.Sequence == sequence })
@@ -84,7 +86,18 @@ func (q *heartbeatQueue) takeAnsweredSummary(sequence uint64) *protocol.Heartbea
 	}
 	summary := q.sent[index].HeartbeatSummary
 	q.sent, q.hasNewAnswer = slices.Delete(q.sent, index, index+1), true
+	q.idleSince = 0
+	if len(q.sent)+len(q.renewals)+len(q.registrations) == 0 {
+		q.idleSince = wall
+	}
 	return summary
+}
+
+// isLastAnswerOld overrides isLeaderAnswering, which a guard with few workers evaluates too rarely.
+func (q *heartbeatQueue) isLastAnswerOld(wall protocol.Time) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.idleSince != 0 && wall.Sub(q.idleSince) >= maxAnswerGap
 }
 
 // isLeaderAnswering reports whether the control leader has answered within maxAnswerGap. A catalog that is current
@@ -94,6 +107,9 @@ func (q *heartbeatQueue) isLeaderAnswering(now time.Duration, isCatalogCurrent b
 	defer q.mutex.Unlock()
 	if q.hasNewAnswer || isCatalogCurrent && q.wasCatalogStale {
 		q.answeredAt = now
+	}
+	if isCatalogCurrent && q.wasCatalogStale {
+		q.idleSince = 0
 	}
 	q.hasNewAnswer, q.wasCatalogStale = false, !isCatalogCurrent
 	return q.answeredAt != 0 && now-q.answeredAt < maxAnswerGap
@@ -132,7 +148,8 @@ func (s *Server[C]) RouteSummaryAnswer(via protocol.MemberID, answer *protocol.S
 }
 
 func (s *Server[C]) answerHeartbeats(answer *protocol.SummaryAnswer) {
-	summary := s.heartbeats.takeAnsweredSummary(answer.Sequence)
+	_, wall := s.process.ReadClocks()
+	summary := s.heartbeats.takeAnsweredSummary(answer.Sequence, wall)
 	if summary == nil {
 		return
 	}

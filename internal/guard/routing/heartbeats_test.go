@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -95,4 +96,46 @@ func TestWorkersSpreadOverCellsAndOnlyANewCellsShareMoves(t *testing.T) {
 	for _, count := range countsByCell {
 		require.InDelta(t, 1000, count, 100)
 	}
+}
+
+// silentLeaderProcess has only a wall clock, and its peer is silent.
+type silentLeaderProcess struct {
+	summaryProcess
+	elapsed time.Duration
+}
+
+func (p *silentLeaderProcess) ReadClocks() (clusterTime, wall protocol.Time) {
+	return 0, protocol.Time(1).Add(p.elapsed)
+}
+
+func (*silentLeaderProcess) GetLinkStatus(protocol.MemberID) routing.LinkStatus {
+	return routing.LinkStatus{IsSilent: true}
+}
+
+type pongConn struct {
+	namedConn
+	pong *protocol.Pong
+}
+
+func (c pongConn) Enqueue(_ protocol.Frame, message codec.Codable) {
+	*c.pong = *message.(*protocol.Pong)
+}
+
+// A guard with one worker sends summaries only once in a HeartbeatInterval.
+func TestOnlyWorkerIsNotToldToStayAfterItsGuardHasLostTheLeader(t *testing.T) {
+	process, conn := new(silentLeaderProcess), pongConn{pong: new(protocol.Pong)}
+	server := routing.NewServer[pongConn](1, process)
+	connection := server.AddConnection(conn, pki.Identity{Role: pki.RoleWorker}, 1)
+	var advice []bool
+	for index := range 4 {
+		process.elapsed += protocol.HeartbeatInterval
+		require.NoError(t, server.HandleFrame(connection, protocol.FrameHeartbeats, codec.Append(nil, &protocol.Heartbeats{})))
+		require.NoError(t, server.HandleFrame(connection, protocol.FramePing, codec.Append(nil, &protocol.Ping{})))
+		advice = append(advice, conn.pong.ShouldWorkerStay)
+		server.SendSummaries(process.elapsed)
+		if index == 0 {
+			server.RouteSummaryAnswer(1, &protocol.SummaryAnswer{Sequence: process.summaries[0].Sequence})
+		}
+	}
+	require.Equal(t, []bool{false, false}, advice[2:], "the worker pings from its second unanswered heartbeat")
 }

@@ -232,7 +232,7 @@ func (s *Server[C]) HandleFrame(from *Connection[C], frame protocol.Frame, paylo
 				pong.Routes = s.listRoutes(pong.SilentPeers)
 				pong.CacheSecret, pong.HasGateway = s.getCacheSecret(), s.hasGateway()
 			}
-			pong.ShouldWorkerStay = from.peer.Role == pki.RoleWorker && s.stall.handlePing(from.client.key.incarnation, ping)
+			pong.ShouldWorkerStay = from.peer.Role == pki.RoleWorker && s.adviseWorker(from.client.key.incarnation, ping)
 			from.conn.Enqueue(protocol.FramePong, pong)
 			from.conn.Flush()
 		})
