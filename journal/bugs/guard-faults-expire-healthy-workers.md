@@ -26,3 +26,12 @@ With that timeout at 450 ms, seed 2602 passes, but the same 1,500 seeds (2000 to
 
 A false shortfall breaks P2 whatever its cause, so it is a known issue again. `TestRepeatedGuardFaultsCauseNoFalseShortfall` searches the seeds. Of those from 2000 to 3499, three failed both before and after
 the [bound on a search's heartbeats](late-answers-multiply-heartbeats.md); they were different ones, and were not traced.
+
+## Three seeds traced
+
+Seeds 2205, 2769 and 3264 failed, of those from 2000 to 3499. None showed the limit above: each worker had a route that it did not use.
+
+- **Stale advice (2205, 2769).** The worker's guard lost the control leader, and still told the worker to stay. A guard noticed an answer only at its next summary, and gave the advice of its previous one. With few workers, each is a heartbeat later, so
+  the advice lasted 400 ms too long, and a worker follows it for 450 ms. A guard that had no other heartbeat waiting now keeps the time of the answer, and compares it at each ping. A busy guard is unchanged, so that an overload causes no more searches.
+  `TestOnlyWorkerIsNotToldToStayAfterItsGuardHasLostTheLeader` failed before.
+- **An error of the simulation (3264).** A handshake with a paused guard waited for 5 s although that machine had restarted. The real socket has keepalives from its start, and the simulated one now has them too.

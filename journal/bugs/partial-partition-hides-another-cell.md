@@ -8,3 +8,17 @@
   If the gateway and the leader each reach a majority of the replicas, one replica is in both. Replacing the fallback would find a route only by chance, and dialing at once would add handshakes to every election.
 - **Cost:** The first requests wait up to about 400 ms for the new route, which can break a short deadline (P7). During a shard's outage, each gateway with requests for it connects to its replicas. That was not measured with 640 gateways.
 - **Tests:** `TestLeaderThatOnlyItsReplicasReachMissesNoFloor` failed 18 of 20 seeds before, and passes 200 of 200. `TestReplicasOfAnotherCellAreDialedOnlyWhileNoRouteReachesItsLeader` and `TestLeaderThatOnlyCommitsSlowlyCausesNoDial` bound the dials.
+
+## Attempts to shorten the wait
+
+The longest added latency in ms, for five seeds of `TestPartialPartitionDelaysNoRequestOfAnotherCell`, which allows 200 more than without the partition:
+
+| Design | Seed 0 | 3 | 9 | 12 | 19 |
+|---|---|---|---|---|---|
+| Shipped | 354 | 348 | 376 | 389 | 450 |
+| A replica is tested at its first pong, not in the next round (`experiments/test-new-replicas-at-once.patch`) | 290 | 11 | 319 | 340 | 414 |
+| That, with dials after two rounds | 195 | 43 | 229 | 258 | 326 |
+| That, with dials after one round | 18 | 11 | 100 | 170 | 241 |
+
+Only the last row comes near the bound. Until an election ends, a gateway's input is the same as in this partition, and the second round begins well before that. So every election would make all gateways with requests for the shard dial its replicas,
+and handshakes in an election have collapsed gateways. The first change alone keeps no deadline of 300 ms. None is shipped, and the test is still expected to fail.

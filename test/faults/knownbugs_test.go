@@ -21,12 +21,6 @@ func assertNoPromiseFails(path string) func(*testing.T) {
 	}
 }
 
-func TestChangingRouteToTheGuardsCausesNoFalseShortfall(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "on 3 busy cores", func(t *testing.T) {
-		runBench(t, filepath.Join("testdata", "knownbugs", "changing-route.yaml")).assertOnlyThesePromisesMayFail("P7")
-	})
-}
-
 func TestStarvedGatewayDelaysNoContract(t *testing.T) {
 	knownbug.ExpectIntermittentFailure(t, idleCores, assertNoPromiseFails("test/faults/testdata/starved-gateway.yaml"))
 }

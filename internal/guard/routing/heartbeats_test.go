@@ -129,7 +129,8 @@ func TestOnlyWorkerIsNotToldToStayAfterItsGuardHasLostTheLeader(t *testing.T) {
 	var advice []bool
 	for index := range 4 {
 		process.elapsed += protocol.HeartbeatInterval
-		require.NoError(t, server.HandleFrame(connection, protocol.FrameHeartbeats, codec.Append(nil, &protocol.Heartbeats{})))
+		heartbeats := codec.Append(nil, &protocol.Heartbeats{})
+		require.NoError(t, server.HandleFrame(connection, protocol.FrameHeartbeats, heartbeats))
 		require.NoError(t, server.HandleFrame(connection, protocol.FramePing, codec.Append(nil, &protocol.Ping{})))
 		advice = append(advice, conn.pong.ShouldWorkerStay)
 		server.SendSummaries(process.elapsed)

@@ -25,17 +25,37 @@ func (p *process) dialWithOptions(to *machine, options *transport.DialOptions, d
 			acknowledgedAt = p.now
 			p.schedule(min(acceptor.getResumeTime()-p.now, retransmissionTimeout), poll)
 		case options.HandleGreeting():
-			p.dial(to, dialTimeout, func(connected *socket) {
-				if connected != nil {
-					connected.sendKeepalives(options.AcknowledgementTimeout, 0)
-				}
-				done(connected)
-			})
+			p.runHandshake(acceptor, options.AcknowledgementTimeout, done)
 		default:
 			done(nil)
 		}
 	}
 	p.schedule(p.drawDelay(p.machine, to)+p.drawDelay(to, p.machine), poll)
+}
+
+// runHandshake is dial after a greeting. A keepalive ends it if the acceptor has died, as during a pause.
+func (p *process) runHandshake(acceptor *process, keepaliveInterval time.Duration, done func(*socket)) {
+	isDone := false
+	finish := func(connected *socket) {
+		if isDone {
+			connected.Close()
+			return
+		}
+		if isDone = true; connected != nil {
+			connected.sendKeepalives(keepaliveInterval, 0)
+		}
+		done(connected)
+	}
+	var sendKeepalive func()
+	sendKeepalive = func() {
+		if acceptor.dead {
+			finish(nil)
+		} else if !isDone {
+			p.schedule(keepaliveInterval, sendKeepalive)
+		}
+	}
+	p.dial(acceptor.machine, dialTimeout, finish)
+	p.schedule(keepaliveInterval, sendKeepalive)
 }
 
 // sendKeepalives closes the socket after two probes in a row that are blocked, or one that meets a closed peer.
