@@ -154,8 +154,8 @@ func (f *flow) grantBurst(now protocol.Time, job *Job) bool {
 		}
 		if !job.isLong && f.meanExecution != 0 && job.expected <= minRunFraction*f.deadline {
 			limit = max(limit, p.getMaxBurstSlots()-f.getTransitSlots())
-			isProgressing := getSecondsBetween(f.progressAt, now) < job.expected+p.overhead
-			if isProgressing && f.limit > f.concurrency && heldSlots+job.slotCount <= p.addTransit(f.limit)+1 {
+			// A small contract's concurrency is rounded down, even below its share, so it needs the slots in no concurrency.
+			if heldSlots+job.slotCount <= f.limit && getSecondsBetween(f.progressAt, now) < job.expected {
 				limit = max(limit, p.getShardPart(p.addTransit(int32(p.slotCount)-p.concurrencySum)))
 			}
 		}

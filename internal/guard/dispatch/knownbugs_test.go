@@ -24,20 +24,21 @@ func TestConformingRequestWiderThanAllBurstSlotsIsNotPreempted(t *testing.T) {
 	})
 }
 
-// The floors take 78% of the capacity. Half of the contracts of 16 requests/s turn.
+// The floors take 78% of the capacity. Half of the contracts of 16 requests/s turn. About every second seed fails.
 func TestManyContractsThatTurnToLongRequestsDelayNoOther(t *testing.T) {
-	const reason, smallCount = "other contracts are late", 39
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		s := newScenario(fastCancel, longCommit)
-		s.runTime = 6 * time.Second
-		s.addContracts(0.39, 0)
-		s.addTenants(smallCount, tenantSpec{floorRPS: 16, rate: 16, size: drawInteractiveSize})
-		for range smallCount {
-			s.addTenants(1, newTenantThatTurnsToLongRequests(16))
+	const smallCount = 39
+	knownbug.ExpectFailure(t, "is not greater than or equal to", func(t *testing.T) {
+		for seed := uint64(1); seed <= 40 && !t.Failed(); seed++ {
+			s := newScenario(fastCancel, longCommit)
+			s.seed, s.runTime = seed, 6*time.Second
+			s.addContracts(0.39, 0)
+			s.addTenants(smallCount, tenantSpec{floorRPS: 16, rate: 16, size: drawInteractiveSize})
+			for range smallCount {
+				s.addTenants(1, newTenantThatTurnsToLongRequests(16))
+			}
+			s.addTenants(1, tenantSpec{rate: 4000, size: drawInteractiveSize})
+			assertLatencyFloor(t, s.run(), contractCount+smallCount)
 		}
-		s.addTenants(1, tenantSpec{rate: 4000, size: drawInteractiveSize})
-		sum := s.run().sumTenants(0, contractCount+smallCount)
-		assert.GreaterOrEqual(t, sum.getOnTimeShare(), 0.999, reason)
 	})
 }
 
