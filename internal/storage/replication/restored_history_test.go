@@ -4,13 +4,16 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/floorguard/floorguard/internal/storage/replication"
 	"github.com/floorguard/floorguard/internal/storage/wal"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 func disableSnapshots(config *replication.Config, _ *listMachine) {
@@ -158,27 +161,48 @@ func (m *bulkLostMachine) Restore(reader io.Reader) error {
 }
 
 // Members 1 and 2 commit values that 3 lacks. Member 2 then returns to its earlier disk, with the same inodes,
-// while 1 is down. Like every guard, it has a watermark.
-func TestUndeclaredRollbackLosesNoCommittedEntry(t *testing.T) {
+// while 1 is down. Like every guard, it has a watermark, which restoresWatermark also rolls back.
+func startGroupAndRollBackADisk(t *testing.T, restoresWatermark bool) *cluster {
 	c := startCluster(t, threeVoters, nil, func(config *replication.Config, _ *listMachine) {
 		config.WatermarkFile = config.Directory + ".watermark"
 	})
 	c.commitValues(3)
 	c.waitForConvergence()
 	c.stopReplicas(c.listRunning()...)
-	restoreHotFiles := c.saveHotFiles(2)
+	restoreHotFiles, watermarkFile := c.saveHotFiles(2), c.getDirectory(2)+".watermark"
+	watermark, err := os.ReadFile(watermarkFile)
+	require.NoError(t, err)
 	c.startReplica(1)
 	c.startReplica(2)
 	c.commitValues(3)
 	c.stopReplicas(c.listRunning()...)
 	restoreHotFiles()
-
+	if restoresWatermark {
+		require.NoError(t, os.WriteFile(watermarkFile, watermark, 0o600))
+	}
 	c.startReplica(2)
 	c.startReplica(3)
+	return c
+}
+
+func TestUndeclaredRollbackLosesNoCommittedEntry(t *testing.T) {
+	c := startGroupAndRollBackADisk(t, false)
 	c.requireNoLeader()
 	c.startReplica(1)
 	c.commitValues(1)
 	require.Equal(t, c.expected, c.waitForLeader().machine.getValues())
+}
+
+func TestRollbackOfAWholeMachineLosesNoCommittedEntry(t *testing.T) {
+	const reason = "a leader lacks committed values"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		c := startGroupAndRollBackADisk(t, true)
+		require.Never(t, func() bool {
+			return slices.ContainsFunc(c.listRunning(), func(r *replica) bool {
+				return r.machine.getTenure() != 0 && len(r.machine.getValues()) < len(c.expected)
+			})
+		}, 30*time.Second, 10*time.Millisecond, reason)
+	})
 }
 
 // The emptied voter may have been the only other holder of entries that a third one committed before its removal.
