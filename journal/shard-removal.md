@@ -28,3 +28,11 @@ The checker was told of no fault, and passed P1 to P7, with 0 of 600 tenant-seco
 - Its ID counts toward the 256 shards for good.
 - Bills and audit queries of its former tenants need its majority, as after any move.
 - Its unpruned history is copied once for each replica, so prune before a removal.
+
+## Stopping the group of a shard without history
+
+Built and not kept: `experiments/stopped-empty-shard.patch` takes the replicas from a removed shard that owns and has owned no tenant, as far as the catalog shows, so that its guards close it.
+In one run on processes, requests were still served, but all five of `status --check`, `usage`, `report`, `audit verify` and `audit export` failed for the shard's missing leader. Without the patch all five pass.
+
+Each reader takes a shard without a majority for missing bills, which is what keeps it from printing a partial one. A fix needs a further state that all of them skip, as do backups, restores and the gateways' counts,
+and a proof from the shard's own log that it has no record: the catalog forgets expired owners, and a restore can lose a move. It would stop only shards that never had a tenant.

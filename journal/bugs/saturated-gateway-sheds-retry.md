@@ -15,3 +15,6 @@
 - **Test:** `TestSaturatedGatewayMarksTheKeysThatItShedsWithoutALookup`. `TestSaturatedGatewayDoesNotShedTheRetryOfAnAdmittedKey` is expected to fail.
 - **Checked again:** Every refusal passes `writeError`, including those from the head and for memory, so none lacks the header. What remains is the status alone. A 503 with the code `overloaded` was not built: clients retry both,
   and a keyed flood would then count as server errors at every proxy.
+- **Why no gateway can always answer:** Let a tenant send keys at a rate above that at which the leader answers, for longer than `--decision-timeout`. Some must be answered unasked.
+  Take a second run that differs only in that one of those keys was admitted long before, through another gateway. This gateway's input is the same, unless it is told of every admitted key,
+  which is 15 billion a day at the peak. So it gives the retry the answer of the new key, and can only say that the ticket is unknown. Asking in another order changes which key that is.
