@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/tidwall/gjson"
 
@@ -18,8 +19,8 @@ const (
 	maxRepeatedFieldBytes = 1024
 	// maxPartBytes bounds the inputs of a part of several, so that it ends within about one step of the server.
 	maxPartBytes = 32 << 10
-	// A part leaves this fraction of the worker's slots to other jobs.
-	freeSlotDivisor = 4
+	// slotPollInterval is the time between two checks for the slots of preempted jobs.
+	slotPollInterval = time.Millisecond
 )
 
 // embeddingBatch sends the inputs of an embeddings request in parts of one input for each slot, and joins the
@@ -28,8 +29,6 @@ type embeddingBatch struct {
 	// fields are the request's. inputs are the JSON values of those that have not been sent.
 	fields jsonObject
 	inputs []string
-	// extraSlots are reserved for the current part, besides the job's.
-	extraSlots int
 	// rows is the JSON of the embeddings so far, with commas.
 	rows     blockBuffer
 	rowCount int
@@ -63,41 +62,33 @@ func newEmbeddingBatch(request *rewrittenRequest, job *core.Job) *embeddingBatch
 	return batch
 }
 
-// reserveExtraSlots widens the next part with idle slots. On llama.cpp and Ollama it does not, because each input
-// delays all slots, and the leader allows for only one.
-func (b *Backend) reserveExtraSlots(c *call) {
-	batch, w := c.batch, b.worker
+// reserveExtraSlots blocks, and returns the count of slots that widen the next part. On llama.cpp and Ollama that is 0,
+// because each input delays all slots, and the leader allows for only one.
+func (b *Backend) reserveExtraSlots(c *call) (count int) {
 	if c.request.ignoresClose {
-		return
+		return 0
 	}
-	b.driver.Update(func(_ protocol.Time, host *core.Host) {
-		byteCount := 0
-		for index, input := range batch.inputs {
-			if byteCount += len(input); index < c.job.SlotCount {
-				continue
-			}
-			hasRoom := w.GetQueueLength() == 0 && w.GetUsedSlots() < int(w.Slots-w.Slots/freeSlotDivisor)
-			if byteCount > maxPartBytes || !hasRoom || !host.ReserveSlot(w) {
-				return
-			}
-			batch.extraSlots++
+	inputCount, byteCount := 0, 0
+	for _, input := range c.batch.inputs {
+		if byteCount += len(input); byteCount > maxPartBytes {
+			break
 		}
-	})
-}
-
-// releaseExtraSlots accepts a nil batch.
-func (e *embeddingBatch) releaseExtraSlots(now protocol.Time, host *core.Host, w *core.Worker) {
-	for e != nil && e.extraSlots > 0 {
-		e.extraSlots--
-		host.ReleaseSlot(now, w)
+		inputCount++
+	}
+	for isPending := false; ; time.Sleep(slotPollInterval) {
+		b.driver.Update(func(now protocol.Time, host *core.Host) {
+			count, isPending = host.ReserveExtraSlots(now, c.job, inputCount-c.job.SlotCount)
+		})
+		if !isPending {
+			return count
+		}
 	}
 }
 
 // sendNextPart uses the driver. It reuses the call's exchange, so after that has been closed the part fails unsent.
 func (b *Backend) sendNextPart(c *call) {
 	batch, part := c.batch, c.request
-	b.reserveExtraSlots(c)
-	inputCount := min(len(batch.inputs), c.job.SlotCount+batch.extraSlots)
+	inputCount := min(len(batch.inputs), c.job.SlotCount+b.reserveExtraSlots(c))
 	batch.fields.setField("input", "["+strings.Join(batch.inputs[:inputCount], ",")+"]")
 	batch.inputs = batch.inputs[inputCount:]
 	part.body = batch.fields.encodeObject()
@@ -129,7 +120,7 @@ func (r *partRelay) finishPart(err error) {
 	}
 	b.driver.Update(func(now protocol.Time, host *core.Host) {
 		b.recordPart(now, c)
-		batch.releaseExtraSlots(now, host, b.worker)
+		host.ReleaseExtraSlots(now, c.job)
 		if c.isCancelled {
 			err = net.ErrClosed
 		}

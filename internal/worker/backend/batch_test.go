@@ -13,7 +13,6 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
 	"github.com/floorguard/floorguard/internal/worker/core"
 )
 
@@ -101,33 +100,31 @@ func TestBatchStaysWithinTheSlotsOfAnyServer(t *testing.T) {
 // Each part takes at least one step of the server.
 func TestBestEffortJobsAddNoPartsToAConformingBatch(t *testing.T) {
 	const reason, slotCount = "best-effort jobs multiply the parts of a conforming batch", 8
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		var partCount atomic.Int64
-		f := startFixture(t, startMock(t, func(writer http.ResponseWriter, request *http.Request) {
-			var rows []string
-			for index := range gjson.Get(readBody(request), "input").Array() {
-				rows = append(rows, fmt.Sprintf(`{"index":%d,"embedding":[1]}`, index))
-			}
-			if len(rows) == 0 {
-				<-request.Context().Done()
-				return
-			}
-			partCount.Add(1)
-			writeFlushed(writer, `{"data":[`+strings.Join(rows, ",")+`]}`)
-		}, nil), slotCount, 0)
-		countParts := func() int64 {
-			f.priority, f.preempts = protocol.PriorityConforming, true
-			result, _ := f.waitForResult(f.submitRequest(protocol.EndpointEmbeddings, batchRequest))
-			require.True(t, result.Outcome.Billed, "%s", result.Body)
-			return partCount.Swap(0)
+	var partCount atomic.Int64
+	f := startFixture(t, startMock(t, func(writer http.ResponseWriter, request *http.Request) {
+		var rows []string
+		for index := range gjson.Get(readBody(request), "input").Array() {
+			rows = append(rows, fmt.Sprintf(`{"index":%d,"embedding":[1]}`, index))
 		}
-		idlePartCount := countParts()
-		f.priority, f.preempts = protocol.PriorityBestEffort, false
-		for range slotCount {
-			defer f.cancelRequest(f.submitRequest(protocol.EndpointChatCompletions, `{}`))
+		if len(rows) == 0 {
+			<-request.Context().Done()
+			return
 		}
-		require.Equal(t, idlePartCount, countParts(), reason)
-	})
+		partCount.Add(1)
+		writeFlushed(writer, `{"data":[`+strings.Join(rows, ",")+`]}`)
+	}, nil), slotCount, 0)
+	countParts := func() int64 {
+		f.priority, f.preempts = protocol.PriorityConforming, true
+		result, _ := f.waitForResult(f.submitRequest(protocol.EndpointEmbeddings, batchRequest))
+		require.True(t, result.Outcome.Billed, "%s", result.Body)
+		return partCount.Swap(0)
+	}
+	idlePartCount := countParts()
+	f.priority, f.preempts = protocol.PriorityBestEffort, false
+	for range slotCount {
+		defer f.cancelRequest(f.submitRequest(protocol.EndpointChatCompletions, `{}`))
+	}
+	require.Equal(t, idlePartCount, countParts(), reason)
 }
 
 func TestCancelledBatchReleasesItsExtraSlots(t *testing.T) {

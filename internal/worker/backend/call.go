@@ -227,7 +227,6 @@ func (b *Backend) completeCall(now protocol.Time, host *core.Host, c *call, comp
 			Tokens: completion.Tokens, FirstToken: c.firstToken, HealthyService: now.Sub(c.start)})
 	}
 	needsSlot := b.removeCall(now, c, hasSucceeded)
-	defer c.batch.releaseExtraSlots(now, host, b.worker)
 	if needsSlot {
 		b.hasProbeSlot = true
 		host.CompleteAndReserveSlot(now, c.job, completion)

@@ -62,6 +62,8 @@ type Job struct {
 	deadline       protocol.Time // of the queue wait, then of the execution
 	retryAfter     time.Duration
 	stream         *output // nil before the first event; in phaseStoring, also a unary result
+	// extraSlots are held besides SlotCount, and claimedSlots are kept from best-effort jobs (extraslots.go).
+	extraSlots, claimedSlots int
 	// heldEvents have no generated content, and wait for the first token.
 	heldEvents []byte
 	// promptDelay is the time of the best-effort prompts since the job's start. hasToken follows HandleFirstToken.

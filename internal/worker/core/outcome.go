@@ -82,6 +82,7 @@ func (h *Host) Complete(now protocol.Time, job *Job, completion Completion) {
 		worker.cancelling.remove(job)
 	}
 	worker.countSlots(job, -1)
+	worker.setExtraSlots(job, 0, 0)
 	worker.prompts.remove(now, job, false)
 	if job == worker.promptJob {
 		worker.promptJob = nil

@@ -92,7 +92,7 @@ func (h *Host) scheduleAfterMinRunTime(now protocol.Time, job *Job) {
 func (w *Worker) countStoppingSlots() (slotCount int) {
 	for job := w.cancelling.first; job != nil; job = job.next {
 		if !job.IgnoresCancel {
-			slotCount += job.SlotCount
+			slotCount += job.SlotCount + job.extraSlots
 		}
 	}
 	return slotCount

@@ -24,7 +24,7 @@ func (w *Worker) canStart(now protocol.Time, job *Job) bool {
 			return false
 		}
 	}
-	return job.SlotCount <= w.getFreeSlots() && w.mayReadPrompt(now, job) && !w.wouldPinReserve(job) &&
+	return job.SlotCount <= w.countUsableSlots(job) && w.mayReadPrompt(now, job) && !w.wouldPinReserve(job) &&
 		w.fitsPromptBudgets(now, job)
 }
 
@@ -115,7 +115,7 @@ func (h *Host) startQueuedJobs(now protocol.Time, worker *Worker) {
 			switch {
 			case job.Assignment.UnreservedSlots != 0 && areUnreservedSlotsAwaited || worker.wouldPinReserve(job):
 				areUnreservedSlotsAwaited = true
-			case job.SlotCount > worker.getFreeSlots():
+			case job.SlotCount > worker.countUsableSlots(job):
 				return
 			case job.deadline <= now:
 				h.rejectJob(now, job)

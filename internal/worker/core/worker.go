@@ -34,6 +34,8 @@ type Worker struct {
 	storing           jobList // phaseStoring
 	// usedSlots counts the slots of running and cancelling jobs, and reserved slots. It never exceeds Slots.
 	usedSlots int
+	// unfilledClaims sums the Job.claimedSlots that their jobs do not hold.
+	unfilledClaims int
 	// pinnedSlots is the part of usedSlots whose jobs have Assignment.UnreservedSlots.
 	pinnedSlots int
 	tokenTimes  tokenTimes
