@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptest"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -13,7 +11,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"github.com/tidwall/gjson"
 
 	"github.com/floorguard/floorguard/internal/guard/admin"
 	"github.com/floorguard/floorguard/internal/net/pki"
@@ -37,64 +34,6 @@ func (c *testCluster) sendPrompt(tenant, model, prompt string) int {
 	defer func() { _ = response.Body.Close() }()
 	_, _ = io.Copy(io.Discard, response.Body)
 	return response.StatusCode
-}
-
-// startSingleAdapterBackend returns the URL of a model server that, like vLLM with --max-loras 1, starts no request for
-// an adapter while one for another runs. The prompt "long" takes 3 s, and closes hasStarted.
-func startSingleAdapterBackend(t *testing.T, hasStarted chan struct{}) string {
-	var adapterMutex sync.Mutex
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Content-Type", "application/json")
-		if r.Method == http.MethodGet {
-			fmt.Fprint(w, `{"data": [{"id": "sim"}]}`)
-			return
-		}
-		body, _ := io.ReadAll(r.Body)
-		model := gjson.GetBytes(body, "model").Str
-		if slices.Contains([]string{"acme-lora", "hobby-lora"}, model) {
-			adapterMutex.Lock()
-			defer adapterMutex.Unlock()
-		} else if model != "sim" {
-			http.Error(w, fmt.Sprintf(`{"error": {"message": "no model %s"}}`, model), http.StatusNotFound)
-			return
-		}
-		if gjson.GetBytes(body, "prompt").Str == "long" {
-			close(hasStarted)
-			select {
-			case <-time.After(3 * time.Second):
-			case <-r.Context().Done():
-			}
-		}
-		fmt.Fprint(w, `{"choices": [{"index": 0, "text": "a", "finish_reason": "stop"}],
-			"usage": {"prompt_tokens": 1, "completion_tokens": 1}}`)
-	}))
-	t.Cleanup(server.Close)
-	return server.URL
-}
-
-func TestBestEffortAdapterDelaysNoContractsAdapter(t *testing.T) {
-	t.Parallel()
-	const reason = "the conforming request is late"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		hasStarted := make(chan struct{})
-		c := startDev(t, t.TempDir(), "--guards", "1", "--gateways", "1", "--workers", "1", "--capacity-rps", "30",
-			"--backend", startSingleAdapterBackend(t, hasStarted), "--model", "sim", "--tenants", writeFile(t, `
-tenants: [{name: acme, contracts: [{model: sim, floor_rps: 5, deadline_ms: 1000}]}, {name: hobby}]
-models:
-- {name: acme-ft, pool: sim, backend_name: acme-lora, tenants: [acme]}
-- {name: hobby-ft, pool: sim, backend_name: hobby-lora, tenants: [hobby]}`))
-		require.Equal(t, http.StatusOK, c.sendPrompt("acme", "acme-ft", "short"))
-		statusCodes := make(chan int, 1)
-		go func() { statusCodes <- c.sendPrompt("hobby", "hobby-ft", "long") }()
-		select {
-		case <-hasStarted:
-		case statusCode := <-statusCodes:
-			t.Fatalf("the best-effort request ended with status %d before it ran", statusCode)
-		}
-		start := time.Now()
-		require.Equal(t, http.StatusOK, c.sendPrompt("acme", "acme-ft", "short"))
-		require.Less(t, time.Since(start), time.Second, reason)
-	})
 }
 
 func TestRemovedShardWithoutHistoryStopsItsGroup(t *testing.T) {

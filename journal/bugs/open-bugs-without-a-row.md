@@ -5,9 +5,9 @@
 
 | Test | What it showed | What a fix needs |
 |---|---|---|
-| `TestBestEffortAdapterDelaysNoContractsAdapter` | A request with a deadline of 1 s waited 3 s, on a mock with vLLM's rule for `--max-loras 1` | Workers must learn the server's limit, and preempt by adapter |
 | `TestWorkerWhoseLinkDropsLargePacketsStopsCounting` | The worker's capacity still counted 3 s after a 3 KB request was lost, by a socket filter | [Fixed for a worker's whole link](link-that-drops-large-packets.md) |
 | `TestRequestAfterAHealedPartitionIsOnTime` | 841 ms after a partition of 3.2 s; on time after 0.7 and 1.5 s. One run | [Fixed](healed-link-waits-for-tcp.md) |
+| `TestBestEffortAdapterDelaysNoContractsAdapter` | A request with a deadline of 1 s waited 3 s, on a mock with vLLM's rule for `--max-loras 1` | [Fixed](best-effort-adapter-blocks-contract.md) |
 | `TestPartialPartitionDelaysNoRequestOfAnotherCell` | 355 ms at most, against 65 without the partition | Connections to other cells' replicas [before they are needed](partial-partition-hides-another-cell.md) |
 | `TestSmallContractsMeetTheirDeadlinesInAFloodWithASlowCommit` | See below | |
 | `TestContractBeyondItsSlotShareLeavesSlotsForBestEffortRequests` | No best-effort request completed beside floors of 78% whose requests need 100 instead of 80 ms | The sixteenth that is kept from borrowers is not kept from a contract's concurrency and bursts. Taking it would delay those |

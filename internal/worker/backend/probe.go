@@ -142,6 +142,7 @@ func (b *Backend) learnServer(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	adapters := b.fetchAdapterLimit(ctx, p)
 	b.profile.Store(p)
 	if p.progress == progressOllama {
 		// That is its default. It has no counters, so a probe that waits behind a unary job would look like a hang.
@@ -155,6 +156,7 @@ func (b *Backend) learnServer(ctx context.Context) error {
 	b.driver.Update(func(_ protocol.Time, host *core.Host) {
 		b.declareUnaryTokenTime(host, p)
 		b.worker.SharesSteps = !p.isLlamaCpp && !p.isOllama()
+		b.worker.Adapters = adapters
 		cancelDelay = b.worker.CancelDelay.String()
 		prefillTokenTime = b.worker.PrefillTokenTime
 		stopsOnHalfClose = b.stopsOnHalfClose
@@ -165,7 +167,7 @@ func (b *Backend) learnServer(ctx context.Context) error {
 	b.logger.Info("learned the backend",
 		"probe_path", p.endpoint.GetAPI().Path, "probe_time", p.probeTime.String(),
 		"limit_field", p.getLimitField(p.endpoint), "accepts_priority", p.acceptsPriority,
-		"accepts_cache_salt", p.acceptsCacheSalt,
+		"accepts_cache_salt", p.acceptsCacheSalt, "max_adapters", adapters.MaxCount,
 		"counts_each_event", p.hasEventUsage || p.isLlamaCpp, "shows_progress", p.progress != progressNone,
 		"cancels_unary", !p.isLlamaCpp, "cancel_delay", cancelDelay,
 		"stops_on_half_close", stopsOnHalfClose, "uncancellable_prompt_token_time", prefillTokenTime.String())

@@ -51,13 +51,18 @@ func (b *Backend) checkVLLMSalt(ctx context.Context, p *profile) error {
 	return nil
 }
 
+// fetchSGLangSettings returns the JSON object of the server's flags, or "".
+func (b *Backend) fetchSGLangSettings(ctx context.Context) string {
+	if settings := b.fetchStatus(ctx, "/server_info"); settings != "" {
+		return settings
+	}
+	return b.fetchStatus(ctx, "/get_server_info") // the name in earlier releases
+}
+
 // checkSGLangCache fails if a prompt with a salt reaches the cache of requests without one. The native /generate always
 // reports cached tokens. An embedding's salt is ignored in every release.
 func (b *Backend) checkSGLangCache(ctx context.Context, p *profile) error {
-	settings := b.fetchStatus(ctx, "/server_info")
-	if settings == "" {
-		settings = b.fetchStatus(ctx, "/get_server_info") // the name in earlier releases
-	}
+	settings := b.fetchSGLangSettings(ctx)
 	switch {
 	case gjson.Get(settings, "disable_radix_cache").Bool():
 		return nil

@@ -25,7 +25,7 @@ func (w *Worker) canStart(now protocol.Time, job *Job) bool {
 		}
 	}
 	return job.SlotCount <= w.countUsableSlots(job) && w.mayReadPrompt(now, job) && !w.wouldPinReserve(job) &&
-		w.fitsPromptBudgets(now, job)
+		w.fitsPromptBudgets(now, job) && !w.waitsForAdapter(now, job)
 }
 
 // wouldPinReserve reports whether starting job would exceed its UnreservedSlots.
@@ -104,7 +104,7 @@ func (h *Host) scheduleJobs(now protocol.Time, worker *Worker) {
 }
 
 // startQueuedJobs starts jobs strictly in order: the free slots stay idle until there are enough for the first job.
-// Only a job that waits for unreserved slots or for its prompt is overtaken, by those that need not wait for the same.
+// Only a job that waits for unreserved slots, its adapter or its prompt is overtaken, by those that need not.
 // A best-effort prompt that lacks credit is also overtaken by shorter ones.
 func (h *Host) startQueuedJobs(now protocol.Time, worker *Worker) {
 	areUnreservedSlotsAwaited, isPromptAwaited := false, false
@@ -112,6 +112,7 @@ func (h *Host) startQueuedJobs(now protocol.Time, worker *Worker) {
 		for next := worker.queued[index].first; next != nil; {
 			job := next
 			next = job.next
+			h.preemptAdapters(now, job)
 			switch {
 			case job.Assignment.UnreservedSlots != 0 && areUnreservedSlotsAwaited || worker.wouldPinReserve(job):
 				areUnreservedSlotsAwaited = true
@@ -119,6 +120,7 @@ func (h *Host) startQueuedJobs(now protocol.Time, worker *Worker) {
 				return
 			case job.deadline <= now:
 				h.rejectJob(now, job)
+			case worker.waitsForAdapter(now, job):
 			case !worker.mayReadPrompt(now, job):
 				h.scheduleAfterPrompt(now, job)
 				return

@@ -21,6 +21,8 @@ type Worker struct {
 	// SharesSteps is set by an executor whose server batches the jobs, and can cancel a prompt; see promptbudget.go.
 	// It must call Host.HandleFirstToken for each stream.
 	SharesSteps bool
+	// Adapters is set by the executor.
+	Adapters AdapterLimit
 
 	executor   Executor
 	available  bool
