@@ -92,6 +92,8 @@ func (q *promptQueue) predict(job *Job) time.Duration {
 	return q.times.predict(job.Size.GetPrefillTokens())
 }
 
+func (q *promptQueue) contains(job *Job) bool { return slices.Contains(q.jobs, job) }
+
 // addPrompt is called as job starts.
 func (w *Worker) addPrompt(now protocol.Time, job *Job) {
 	q := &w.prompts
@@ -163,8 +165,10 @@ func (w *Worker) fitsPromptBudgets(now protocol.Time, job *Job) bool {
 	duration, backlog := w.prompts.predict(job), w.prompts.getBacklog(now)
 	if assignment.Deadline != 0 {
 		maxWait := w.prompts.getMaxCreditWait(assignment.Deadline, job.Size, backlog)
+		// A unary job needs its time for its own tokens, and a job with RejectEarly has passed that check.
 		return now >= min(job.arrival.Add(maxWait), job.deadline.Add(-2*creditPollInterval)) ||
-			w.hasCredit(now, 1, duration, backlog)
+			w.hasCredit(now, 1, duration, backlog) &&
+				(!job.Stream || assignment.RejectEarly || w.fitsUnaryBudgets(now, duration))
 	}
 	if assignment.MaxPromptDelay != 0 && backlog != 0 &&
 		backlog+duration > min(assignment.MaxPromptDelay, maxBatchedPromptTime) {
