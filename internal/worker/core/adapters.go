@@ -7,7 +7,7 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
-// A batching server runs a limited count of adapters at once, and queues a request for another until all requests of one
+// A batching server runs a limited count of adapters at once, and queues a request for another until all those of one
 // have ended. So an assured job waits on the worker while jobs that yield to it exceed that limit, and preempts them
 // after its PreemptAfter. While an assured job has an adapter, best-effort jobs start only within the limit.
 // Any other excess is left to the server's queue.

@@ -1,0 +1,33 @@
+# Long contexts made unary requests late (partly open)
+
+- **Found by** `scenarios/tokens/mooncake.yaml`, and then by the simulation of long conversations.
+- **Symptom.** In a tenfold flood, 10% of the covered unary requests were late.
+- **Cause.** Each step reads the contexts of all running jobs, and no budget counted those.
+- **Fix** (`worker/core/unarybudget.go`). The worker measures an idle step as it starts, and the cost of a token of context from its streams, whose steps are also those of a unary job.
+  It assumes the longest job that P7 covers, and preempts the longest best-effort contexts at the last time that still saves it. A stream's prompt that can no longer be rejected also waits for the unary jobs' budgets.
+- **Cost.** 4.6% of the tokens a second in that flood, and 3% of the slot time is wasted, on about three preemptions for each unary request. Ignoring `max_tokens` cost another 7% in one variant. No real accelerator was measured.
+- **Open.** 4.2% are still late. In every case that was traced, the best-effort jobs were gone or did not matter. An assured prompt of 48,000 tokens or more had started beside the job, or assured contexts alone had made the steps 1.5 to 2.3 times as long.
+  Both are protected, so only placement can help, and a unary job then needs a nearly empty worker.
+- **Tests.** `worker/core/unarybudget_test.go`. Expected to fail: `TestUnaryRequestsBesideLongContextsMeetTheirDeadlines`.
+
+## Options
+
+Simulated: 16 servers of the 8B profile, one unary request a second, and a deadline of 5 s. Streams are slow if they miss their token rate.
+
+| 24 seeds | Late unary, of 2,000 | Late and slow streams, of 29,900 | Tokens/s |
+|---|---|---|---|
+| Before | 198 | 13, 164 | 275,000 |
+| **Preemption, and the wait of prompts** | 85 | 19, 153 | 262,000 |
+| That, and a unary job is rejected early where assured contexts would make it late | 70 | 24, 193 | 258,000 |
+
+| 12 other seeds; each row adds to the one above | Late unary, of 945 | Late and slow streams, of 15,000 | Tokens/s |
+|---|---|---|---|
+| Before | 95 | 9, 82 | 278,000 |
+| Preemption, and the wait of prompts | 36 | 10, 71 | 264,000 |
+| Early rejection of any job that would make a unary one late | 30 | 4, 113 | 261,000 |
+| 12 early rejections instead of 3; unary prompts wait too; a prompt estimated at over 7/8 of its deadline starts only within the budgets | 12 | 6, 52 | 261,000 |
+
+The last row was the best of about 25 variants on those seeds, and was not kept. With unary chats and a deadline of 3 s, a variant with the wait of unary prompts had 439 of 7,825 late instead of 2, and 12 rejections doubled the assignments.
+Its last rule makes long conforming prompts [time out](long-prompt-slows-young-streams.md). Without these two, 12 rejections gave 25 of 981 late, but 134 slow streams instead of 71, close to the limit of P10. The rejections are in `experiments/unary-context-rejections.patch`.
+
+A wrong guess was that the shortest sampled step shows the idle time. Under a flood from the start no step is idle, so it is measured before the worker gets jobs.
