@@ -6,7 +6,7 @@
 - **Fix** (`worker/core/unarybudget.go`). The worker measures an idle step as it starts, and the cost of a token of context from its streams, whose steps are also those of a unary job.
   It assumes the longest job that P7 covers, and preempts the longest best-effort contexts at the last time that still saves it. A stream's prompt that can no longer be rejected also waits for the unary jobs' budgets.
 - **Cost.** 4.6% of the tokens a second in that flood, and 3% of the slot time is wasted, on about three preemptions for each unary request. Ignoring `max_tokens` cost another 7% in one variant. No real accelerator was measured.
-- **Open.** 4.2% are still late. In every case that was traced, the best-effort jobs were gone or did not matter. An assured prompt of 48,000 tokens or more had started beside the job, or assured contexts alone had made the steps 1.5 to 2.3 times as long.
+- **Open.** 4.2% are still late. In each case that was traced, an assured prompt of about 50,000 tokens or more had started beside the job, or assured contexts alone had made the steps 1.5 to 2.4 times as long.
   Both are protected, so only placement can help, and a unary job then needs a nearly empty worker.
 - **Tests.** `worker/core/unarybudget_test.go`. Expected to fail: `TestUnaryRequestsBesideLongContextsMeetTheirDeadlines`.
 
