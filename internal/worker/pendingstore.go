@@ -2,10 +2,11 @@ package worker
 
 import (
 	"context"
+	"errors"
 	"time"
 
-	"github.com/floorguard/floorguard/internal/base/wait"
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/storage/resultstore"
 	"github.com/floorguard/floorguard/internal/worker/core"
 )
 
@@ -19,14 +20,37 @@ type pendingStore struct {
 	preparedURL, problem string
 	needsSecondHeartbeat bool
 	cancel               context.CancelFunc // nil without a url
+	// vote is that of the latest leases. voteChanges has a signal after each change of it.
+	vote        resultstore.Vote
+	voteChanges chan struct{}
+}
+
+// updateVote counts only granted leases, since protocol.Leases.WorkerCount may not include the others.
+func (p *pendingStore) updateVote(process string, leases *protocol.Leases) {
+	vote := resultstore.Vote{Process: process, TotalWorkerCount: int(leases.WorkerCount)}
+	for _, lease := range leases.Workers {
+		if lease.State == protocol.LeaseGranted {
+			vote.WorkerCount++
+		}
+	}
+	if vote != p.vote {
+		p.vote = vote
+		select {
+		case p.voteChanges <- struct{}{}:
+		default:
+		}
+	}
 }
 
 func (a *agent) isStorePendingLocked() bool {
 	return a.stores.pending.url != "" && a.stores.pending.url == a.host.GetResultStore()
 }
 
-func (a *agent) setPendingStoreLocked(url string) {
-	pending := &a.stores.pending
+func (a *agent) setPendingStoreLocked(leases *protocol.Leases) {
+	pending, url := &a.stores.pending, leases.PendingResultStore
+	if url != "" {
+		defer pending.updateVote(a.config.getOwnerHash(), leases)
+	}
 	if url == pending.url {
 		// The answer to the heartbeat with preparedURL precedes the activation, for which completions may be waiting.
 		if pending.needsSecondHeartbeat {
@@ -41,14 +65,25 @@ func (a *agent) setPendingStoreLocked(url string) {
 		return
 	}
 	ctx, cancel := context.WithCancel(a.stores.ctx)
-	pending.cancel = cancel
+	voteChanges := make(chan struct{}, 1)
+	pending.cancel, pending.voteChanges = cancel, voteChanges
 	store := a.getStoreLocked(url)
 	a.stores.goroutines.Go(func() {
-		for ; ctx.Err() == nil; wait.Sleep(ctx, pendingStoreRetryDelay) {
+		for start := time.Now(); ; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-voteChanges:
+			case <-time.After(pendingStoreRetryDelay):
+			}
+			var vote resultstore.Vote
+			a.Update(func(protocol.Time, *core.Host) { vote = pending.vote })
 			attempt, cancelAttempt := context.WithTimeout(ctx, storeTimeout)
-			err := store.Initialize(attempt)
+			err := store.Initialize(attempt, vote)
 			cancelAttempt()
-			if ctx.Err() == nil {
+			if errors.Is(err, resultstore.ErrNoMajority) && time.Since(start) < pendingStoreRetryDelay {
+				continue // The other workers learn of the store with their next heartbeats.
+			} else if ctx.Err() == nil {
 				a.recordStoreError("cannot write to the result store", err)
 			}
 			a.Update(func(_ protocol.Time, host *core.Host) {

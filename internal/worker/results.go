@@ -140,7 +140,7 @@ func (a *agent) applyStoreSettingsLocked(now protocol.Time, leases *protocol.Lea
 		a.host.SetResultStore(now, location)
 	}
 	a.stores.requestsProbe = leases.RequestsStoreProbe
-	a.setPendingStoreLocked(leases.PendingResultStore)
+	a.setPendingStoreLocked(leases)
 	a.host.OldestResultWindow = leases.OldestResultWindow
 }
 

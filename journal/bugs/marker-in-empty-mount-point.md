@@ -6,3 +6,13 @@
 - **Fix:** Only a [pending store](mistyped-store-blocks-final-answers.md) gets a new marker. Each later write to a directory first checks that it exists, so no result is hidden under the mount either.
 - **Cost:** one `stat` for each write. An operator who empties the directory must create the marker. In cluster version 0 the bug remains.
 - **Test:** `TestWorkerWritesNothingToAnEmptyMountPoint`.
+
+## Every worker initialized a pending store
+
+- **Found by:** an independent tester (a model) of the operator's tools.
+- **Symptom:** `result_store` was set, or set back, while one of two workers had only the mount point. Both wrote a marker, `status --check` passed, and 26 to 33 of 60 billed results were `result_unavailable` after that worker's drain.
+- **Cause:** The exception for a pending store applied to every worker. No single worker can tell a new directory from an empty mount point.
+- **Fix:** Each process writes a vote into the directory, and creates the marker only if it sees recent votes of most workers. A directory that has the marker needs none. In four runs the unmounted worker wrote no marker, and `status --check` failed.
+- **Not chosen:** an ID in the marker, which the catalog would have to keep and each write to read.
+- **Cost:** A new directory that half of the workers or fewer can write stays pending; without a former shared store, asynchronous completions wait meanwhile. A cluster whose only workers all lack the mount still initializes the mount point.
+- **Test:** `TestOnlyTheDirectoryOfMostWorkersGetsAMarker`.

@@ -29,6 +29,19 @@ func (l *Leader) recordPreparedStore(url string) {
 	}
 }
 
+// countStoreVoters returns protocol.Leases.WorkerCount.
+func (l *Leader) countStoreVoters() (workerCount uint32) {
+	if l.catalog.GetPendingResultStore() == "" {
+		return 0
+	}
+	for worker := range l.catalog.Workers.All() {
+		if worker.Liveness == catalog.Live {
+			workerCount++
+		}
+	}
+	return workerCount
+}
+
 func (l *Leader) updateResultStore(change *catalog.Change) {
 	if len(change.ResultStores) == 0 {
 		l.catalog.ActivateResultStore(l.store.preparedURL, change)

@@ -126,6 +126,7 @@ func (l *Leader) HandleSummary(summary *protocol.HeartbeatSummary) *protocol.Sum
 		AreKeysSuspended:   l.catalog.Restore.Suspension.CoversAPIKeys(),
 		OldestResultWindow: l.catalog.GetOldestResultWindow(),
 		PendingResultStore: l.catalog.GetPendingResultStore(),
+		WorkerCount:        l.countStoreVoters(),
 		RequestsStoreProbe: l.store.requestsProbe,
 	}}
 	if store := l.catalog.GetActiveResultStore(); store != catalog.LocalResultStore {

@@ -359,6 +359,8 @@ type Leases struct {
 	ResultStore string
 	// PendingResultStore, unless "", replaces it once a worker has written a marker there. It needs cluster version 1.
 	PendingResultStore string
+	// WorkerCount counts the workers with leases while there is a PendingResultStore. It needs cluster version 1.
+	WorkerCount uint32
 	// RequestsStoreProbe says that a worker has begun to fail on ResultStore, so the others must find out whether they
 	// do. It needs cluster version 1.
 	RequestsStoreProbe bool
@@ -378,10 +380,11 @@ func (l *Leases) Code(c *codec.Coder) {
 	codec.String(c, &l.ResultStore)
 	codeStoreURL(c, &l.PendingResultStore)
 	if c.GetClusterVersion() >= 1 {
+		codec.Uint(c, &l.WorkerCount)
 		codec.Flags(c, &l.RequestsStoreProbe)
 		codec.Bytes(c, &l.Padding)
 	} else if c.IsDecoding() {
-		l.RequestsStoreProbe, l.Padding = false, nil
+		l.WorkerCount, l.RequestsStoreProbe, l.Padding = 0, false, nil
 	}
 	codec.Int(c, &l.OldestResultWindow)
 	codec.SliceFunc(c, &l.SilentShards, codec.Uint[ShardID])

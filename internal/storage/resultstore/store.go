@@ -134,12 +134,6 @@ func (s *Store) Probe(ctx context.Context) error {
 	return s.recordPreparation(s.writeObject(ctx, s.prefix+markerKey, writeMarker))
 }
 
-// Initialize is Probe for a new store, regardless of RequiresMarker.
-func (s *Store) Initialize(ctx context.Context) error {
-	return s.recordPreparation(
-		runActionWithinDeadline(ctx, s, func() error { return s.writeAndSync(ctx, s.prefix+markerKey, writeMarker) }))
-}
-
 // writeMarker writes data, because a full disk still takes an empty file.
 func writeMarker(writer io.Writer) error {
 	_, err := io.WriteString(writer, formatDirectory+"\n")
