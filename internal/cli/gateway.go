@@ -26,7 +26,7 @@ func newGatewayCommand() *cobra.Command {
 	command := &cobra.Command{Use: "gateway", Short: "Run a gateway, which serves the tenant API",
 		Example: `  floorguard gateway --credentials gateway/credentials --name gateway-1 \
     --guards guard-1.internal:7000,guard-2.internal:7000,guard-3.internal:7000 \
-    --listen :8443 --tls-cert api.pem --tls-key api-key.pem --ops-listen :9100 --drain-delay 10s`}
+    --listen :8443 --tls-cert api.pem --tls-key api-key.pem --ops-listen :9101 --drain-delay 10s`}
 	node := addNodeFlags(command, pki.RoleGateway)
 	flags := command.Flags()
 	config := gateway.NewDefaultConfig()

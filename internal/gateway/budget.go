@@ -47,12 +47,12 @@ func (v *view) getAccount(tenant protocol.TenantID) *account {
 // account is one tenant's share of the gateway.
 type account struct {
 	httpserver.Account
-	// contractBytes, inFloorLimit and floorRPS are the MaxRequestBytes, LimitBytes and FloorRPS of its allowance, or 0.
-	contractBytes, inFloorLimit, floorRPS atomic.Int64
-	inFloorBytes, bestEffortBytes         atomic.Int64
-	bestEffortRequests, reservedQueries   atomic.Int64
-	inFloorRequests                       atomic.Int64
-	largeBodies                           largeBodyHistory
+	// contractBytes and inFloorLimit are the MaxRequestBytes and LimitBytes of its allowance, or 0.
+	contractBytes, inFloorLimit         atomic.Int64
+	inFloorBytes, bestEffortBytes       atomic.Int64
+	bestEffortRequests, reservedQueries atomic.Int64
+	inFloorRequests                     atomic.Int64
+	largeBodies                         largeBodyHistory
 }
 
 func (v *view) withCatalog(next *catalog.Catalog, memory protocol.InFloorMemory) *view {
@@ -81,7 +81,7 @@ func (v *view) updateBounds(memory protocol.InFloorMemory) {
 	for bounds := range v.bounds.Changes(previous) {
 		owner := v.getAccount(bounds.Tenant)
 		owner.inFloorLimit.Store(bounds.LimitBytes)
-		owner.floorRPS.Store(bounds.FloorRPS)
+		owner.FloorRPS.Store(bounds.FloorRPS)
 		owner.contractBytes.Store(bounds.MaxRequestBytes)
 		v.connectionSum += bounds.Connections - owner.ReservedConnections.Swap(bounds.Connections)
 	}

@@ -35,7 +35,7 @@ func TestAnsweredAsynchronousRequestHoldsNoConnection(t *testing.T) {
 func TestEachTenantKeepsAShareOfQueriesOnAFullGateway(t *testing.T) {
 	g, _ := newFullGateway(t)
 	polling := new(account)
-	polling.floorRPS.Store(1000)
+	polling.FloorRPS.Store(1000)
 	polling.inFloorLimit.Store(1 << 20)
 	var polls []*charge
 	for range g.config.MaxConnections {

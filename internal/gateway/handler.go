@@ -256,7 +256,7 @@ func (x *exchange) guessModel(bodyStart []byte) protocol.ModelID {
 	name := gjson.GetBytes(bodyStart, "model").Str
 	if pool := current.ResolveModel(x.Attempt.Tenant, name, x.Attempt.RequestID).Pool; pool != 0 {
 		return pool
-	} else if x.account.floorRPS.Load() == 0 {
+	} else if x.account.FloorRPS.Load() == 0 {
 		return 0
 	}
 	plan := current.Plans.FindPlan(x.gateway.getClusterTime().Window())

@@ -79,7 +79,7 @@ func (x *exchange) ScheduleBody(byteCount int) httpserver.BodySchedule {
 	g, key := x.gateway, bodyKey{x.account, bits.Len(uint(byteCount)) / 2}
 	x.large = new(largeBody)
 	switch {
-	case x.inFloor && x.account.largeBodies.takeImmediateRead(g.getClusterTime().Window(), x.account.floorRPS.Load()):
+	case x.inFloor && x.account.largeBodies.takeImmediateRead(g.getClusterTime().Window(), x.account.FloorRPS.Load()):
 	case x.inFloor && !x.IsBestEffortByHead():
 		x.isUncertain = true
 		x.large.Task, x.large.TurnTimeout = g.loop.NewTask(eventloop.PriorityUpload, key), uncertainTurnTimeout

@@ -21,11 +21,11 @@ const (
 // connection, and dials again.
 func (c *Conn) startHandshake(secure *tls.Conn) {
 	c.server.handshakeCount.Add(1)
-	priority := c.chooseHandshakePriority()
 	c.handshakeStart = time.Since(c.server.start)
+	priority, key := c.chooseHandshakeQueue()
 	element := c.server.addWaitingHandshake(c)
 	c.socket.awaitsClientHello = true
-	c.socket.StartHandshake(c.server.Loop.NewTask(priority, c.source), func() error {
+	c.socket.StartHandshake(c.server.Loop.NewTask(priority, key), func() error {
 		c.server.removeWaitingHandshake(element)
 		return secure.Handshake()
 	}, func(err error) {
@@ -92,18 +92,21 @@ func (c *Conn) MeasureHandshakeWait(headAge time.Duration) time.Duration {
 	return c.socket.clientHelloWait
 }
 
-// GetHandshakeDelay returns how long the handshakes of sources with reserved connections wait for a processor.
+// GetHandshakeDelay returns how long the preferred handshakes wait for a processor.
 func (s *Server) GetHandshakeDelay() time.Duration {
 	return s.Loop.GetTaskDelay(eventloop.PriorityPreferred)
 }
 
-// chooseHandshakePriority prefers a source with reserved connections even if it is heavy, as a delay makes it.
-func (c *Conn) chooseHandshakePriority() eventloop.Priority {
-	switch {
-	case c.source.reservedCount.Load() > 0:
-		return eventloop.PriorityPreferred
-	case c.source.isHeavy.Load():
-		return eventloop.PriorityLow
+// chooseHandshakeQueue prefers a source with reserved connections even if it is heavy, as a delay makes it, as far as
+// the floors of its accounts need. An account's addresses share one turn.
+func (c *Conn) chooseHandshakeQueue() (priority eventloop.Priority, key any) {
+	if c.source.reservedCount.Load() > 0 {
+		if account := c.source.accounts.chargeHandshake(c.handshakeStart); account != nil {
+			return eventloop.PriorityPreferred, account
+		}
 	}
-	return eventloop.PriorityNormal
+	if c.source.isHeavy.Load() {
+		return eventloop.PriorityLow, c.source
+	}
+	return eventloop.PriorityNormal, c.source
 }

@@ -56,6 +56,7 @@ func TestWaitingHandshakesLeaveAConnectionForAContractsDial(t *testing.T) {
 	f.connectSecurely(formatPost("/", "", "a")).requireResponse(http.StatusOK, "a")
 	open, account := f.listConnections()[0], new(Account)
 	account.ReservedConnections.Store(2)
+	account.FloorRPS.Store(1)
 	open.SetAccount(account)
 
 	running := f.Loop.NewTask(eventloop.PriorityNormal, nil)

@@ -226,6 +226,7 @@ func (s *stream) SetAccount(account *Account) {
 		return
 	}
 	h := s.conn
+	h.recordAccount(account)
 	h.mutex.Lock()
 	s.account = account
 	h.mutex.Unlock()

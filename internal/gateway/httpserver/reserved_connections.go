@@ -12,16 +12,21 @@ type Account struct {
 	// ReservedConnections is the count of connections that the account's floors need. While it has no more,
 	// all are reserved: read first, and kept open. Otherwise only those whose last request was in-floor are.
 	ReservedConnections atomic.Int64
+	// FloorRPS is the sum of those floors.
+	FloorRPS atomic.Int64
 
 	connectionCount, outputBytes atomic.Int64
 	// unreservedOutputBytes is its part of Server.unreservedOutputBytes.
 	unreservedOutputBytes atomic.Int64
-	bodies                pacer
+	bodies, handshakes    pacer
 }
 
 // SetAccount charges the connection and its unread output to account, or to the anonymous
 // account if that is nil. Call it once from ServeHead.
-func (c *Conn) SetAccount(account *Account) { c.chargeConnection(cmp.Or(account, &c.server.anonymous)) }
+func (c *Conn) SetAccount(account *Account) {
+	c.recordAccount(account)
+	c.chargeConnection(cmp.Or(account, &c.server.anonymous))
+}
 
 func (c *Conn) chargeConnection(account *Account) {
 	c.mutex.Lock()

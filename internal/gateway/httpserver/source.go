@@ -29,6 +29,7 @@ type source struct {
 	connectionCount int
 	isHeavy         atomic.Bool
 	reservedCount   atomic.Int64
+	accounts        sourceAccounts
 }
 
 // sourceTable finds the heavy sources: those with many unreserved connections. Their new connections get

@@ -1,0 +1,12 @@
+# A small contract's handshakes starved another's, and shed all best-effort work
+
+- **Found by:** an independent tester (a model) of the system's limits.
+- **Symptom:** A tenant with a floor of 1 request/s dialed 800 times a second from 16 addresses. A contract without keep-alive then lost 10 to 31% of its conforming requests.
+  With 1,000 dials a second from one address, an unrelated best-effort tenant was served 0 of 1,000 requests.
+- **Cause:** Any number of handshakes was preferred if their address had one reserved connection, and each address had its own turn. The rule that sheds while preferred handshakes wait made that worse.
+- **Fix:** The floors of an address's tenants pay for its preferred handshakes: two for each request of a floor, at least 8 a second, and those of 2 s at once. A tenant's addresses share one turn. The rest has the priority of any other client.
+  The contract then had no late or failed request of 1,400, and the best-effort tenant 1,000 of 1,000 (one run each). With keep-alive and exactly at its floor, 1 of 2,000 was not assured, against 3% before.
+- **Cost:** A contract that dials for more than twice its floor has no priority for the excess, in-floor requests included.
+- **Remains:** A client that shares a contract's address spends that contract's handshakes. With a floor of 200 and an RSA certificate, that still sheds all best-effort work.
+  A handshake does not show whose it is. Judging the address by its first requests would protect best-effort tenants at the contract's expense, so it was not built.
+- **Test:** `TestSmallFloorPaysForFewPreferredHandshakesFromAllItsAddresses`, `TestAddressOfManyContractsHasThePreferredHandshakesOfAll`.
