@@ -178,3 +178,4 @@ One file for each design decision: the problem, the options with their figures, 
 - [Review of structure and style](style-review.md)
 - [Code review of the changes since 7300bbd](round-code-review.md)
 - [Leads that did not show again](unreproduced-leads.md)
+- [Verdicts on the unexplained observations](unexplained-observations.md)

@@ -14,8 +14,8 @@ The stops alone cause round trips of 300 to 600 ms, so each of these used up the
 | In-floor attempts waited for the stopped leader's pong, and so for a further stop | [Undone](pongs-of-a-cut-off-follower-spent-floors.md): they did not wait if any guard's frame had arrived since the ping | None |
 | A new session sent the 900 requests that gates had dropped as too late | They stay unsent | `TestNewSessionSendsNoRequestThatItsGateHasDropped` |
 | A full floor refused its 4,000 held requests in one round | 128 at a time | `TestFullFloorRefusesItsHeldRequestsOverSeveralRounds` |
-| A new leader counted as idle for its first steps, and granted one gateway 2,195 credits | It starts with `unknownBusyShare` | None |
-| The second calibration, 6 s after the start, took a third of a starved guard's time for a second | It waits while a guard with tickets loses over 20% of its time | None |
+| A new leader counted as idle for its first steps, and granted one gateway 2,195 credits | It starts with `unknownBusyShare` | `TestNewLeaderCountsAsBusyUntilItIsMeasured`, `TestBusyProcessIssuesLessFirstCredit` |
+| The second calibration, 6 s after the start, took a third of a starved guard's time for a second | It waits while a guard with tickets loses over 20% of its time | `TestRepeatedCalibrationWaitsWhileALoadedGuardIsStarved` |
 
 ## Measurements
 

@@ -47,3 +47,10 @@ func TestShardWithoutTimeForItsFloorsRefusesExplicitlyAndRecoversInASecond(t *te
 	assert.Equal(t, "recovered", recovered.Name)
 	assert.Zero(t, recovered.MissedFloors)
 }
+
+// No window's excess over its floor can hide a 429 here, unless a stall of the generators moves requests into it.
+func TestShardWithoutTimeRefusesNoInFloorRequestAsOverloaded(t *testing.T) {
+	run := runBench(t, filepath.Join("testdata", "starved-shard-below-floors.yaml"))
+	run.assertOnlyThesePromisesMayFail("P1", "P7")
+	assert.Zero(t, run.Phases[0].InFloorOverloaded, "answers: %v", run.Answers)
+}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 	"github.com/floorguard/floorguard/internal/testing/simulation"
 )
 
@@ -56,23 +57,36 @@ func TestOverloadKeepsFloorsAndEndsWithinASecond(t *testing.T) {
 	}
 }
 
+// runWithDelays runs a light load without a flood, with longer delays of the disks and the network.
+func runWithDelays(t *testing.T, diskDelay, networkDelay time.Duration) simulation.Result {
+	scenario := simulation.DrawOverloadScenario(1, simulation.KeyedFlood, simulation.NoProcessors)
+	scenario.DiskDelay += diskDelay
+	scenario.NetworkDelay += networkDelay
+	scenario.InboxLimits.StepItems = 2048
+	scenario.BestEffortRPS, scenario.Overload.RPS = 500, 0
+	result := simulation.Run(scenario)
+	require.Nil(t, result.Violation)
+	return result
+}
+
 // A long round trip that best-effort requests do not cause is no reason to refuse them.
 func TestSlowDiskOrNetworkShedsNothing(t *testing.T) {
 	for _, delays := range [][2]time.Duration{{15, 0}, {40, 0}, {80, 0}, {0, 10}} {
 		t.Run(fmt.Sprintf("disk %d ms, network %d ms", delays[0], delays[1]), func(t *testing.T) {
 			t.Parallel()
-			scenario := simulation.DrawOverloadScenario(1, simulation.KeyedFlood, simulation.NoProcessors)
-			scenario.DiskDelay += delays[0] * time.Millisecond
-			scenario.NetworkDelay += delays[1] * time.Millisecond
-			scenario.InboxLimits.StepItems = 2048
-			scenario.BestEffortRPS, scenario.Overload.RPS = 500, 0
-			result := simulation.Run(scenario)
-			require.Nil(t, result.Violation)
+			result := runWithDelays(t, delays[0]*time.Millisecond, delays[1]*time.Millisecond)
 			assert.Positive(t, result.Periods.After.BestEffort)
 			assert.Zero(t, result.Periods.During.Unserved+result.Periods.After.Unserved)
-			if delays[0] < 80 { // A new leader's first credit then grows too slowly for the first second.
+			if delays[0] < 80 { // The next test has that case.
 				assert.Zero(t, result.Periods.Before.Unserved)
 			}
 		})
 	}
+}
+
+func TestNewLeaderWithASlowDiskShedsNothing(t *testing.T) {
+	const reason = "the first credit grows too slowly"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		require.Zero(t, runWithDelays(t, 80*time.Millisecond, 0).Periods.Before.Unserved, reason)
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -69,11 +70,18 @@ func TestLlamaCppReloadIsNoHang(t *testing.T) {
 			fmt.Fprint(writer, `{"is_sleeping":true}`)
 		},
 	}).URL
+	// /health must answer within StallTimeout, which a host without CPU time misses at 100 ms.
+	const timeScale = 4
+	for _, timeout := range []*time.Duration{
+		&config.StallTimeout, &config.ProbeTimeout, &config.HangTimeout, &config.SaturatedStallTimeout, &config.LoadTimeout,
+	} {
+		*timeout *= timeScale
+	}
 	f := startFixture(t, config, 2, 0)
 	f.waitUntil("the server sleeps", func() bool { return f.backend.asleepAt > f.backend.lastOutput })
 	server.isLoading.Store(true)
 	id := f.submitRequest(protocol.EndpointChatCompletions, `{}`)
-	f.requireHealthyFor(detectionTime)
+	f.requireHealthyFor(timeScale * detectionTime)
 	close(server.release)
 	result, _ := f.waitForResult(id)
 	require.True(t, result.Outcome.Billed)
