@@ -26,6 +26,8 @@ The wrong guess was that a burst should count toward its contract's concurrency 
 
 ## What can still be preempted
 
+[A later fix](bugs/conforming-requests-preempted.md) narrowed both cases.
+
 - The excess of a contract that holds more than its concurrency and all burst slots, and either more than its `burst` or for the slot time of two bursts. That takes a changed floor, a loss of workers, or requests far longer than the contract's earlier ones.
   In the turn to 10 s requests, 125 times its slot share, it was 0 and 466 requests in 100 runs, against 6,272 and 4,457.
 - A request with more sequences than its contract's concurrency, when no burst slot is free. No wait would protect it.

@@ -229,22 +229,23 @@ func (f *flow) refundDebt(now protocol.Time, job *Job, execution time.Duration) 
 func (f *flow) countExcessSlots() int32 { return f.counts[rankProtected] - f.limit }
 
 // findExcessFlow returns the flow whose jobs rule 5 preempts, or nil. Jobs that end in time cannot raise a debt to
-// its maximum, and a burst cannot exceed the contract's.
+// its maximum, and rules 2 and 3 grant no more than the contract's burst and the burst slots.
 func (p *pool) findExcessFlow(now protocol.Time) (largest *flow) {
 	var excessSum int32
+	burstSlots := max(p.getBurstSlots(), p.getMaxBurstSlots())
 	for _, f := range p.flows {
 		excess := f.countExcessSlots()
 		if excess <= 0 {
 			continue
 		}
-		if f.chargeDebt(now); f.debt >= 2*f.getDebtLimit() || excess > f.burst+f.getTransitSlots() {
+		if f.chargeDebt(now); f.debt >= 2*f.getDebtLimit() || excess > f.burst+f.getTransitSlots()+burstSlots {
 			excessSum += excess
 			if largest == nil || excess > largest.countExcessSlots() {
 				largest = f
 			}
 		}
 	}
-	if excessSum <= max(p.getBurstSlots(), p.getMaxBurstSlots()) {
+	if excessSum <= burstSlots {
 		return nil
 	}
 	return largest

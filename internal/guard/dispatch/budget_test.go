@@ -376,3 +376,16 @@ func checkLargestAcceptedBursts(t *testing.T, size sizeFunc) {
 func TestSimultaneousBurstsMeetTheirDeadlines(t *testing.T) {
 	checkLargestAcceptedBursts(t, newFixedSize(testSlots*time.Second/testCapacityRPS))
 }
+
+// A slow log lets more conforming jobs than one burst be open at once. Rules 2 and 3 each grant some of them.
+func TestGrantedBurstIsNoExcess(t *testing.T) {
+	setup := newScenario(fastCancel, shortCommit)
+	setup.workers, setup.tenants = 16, []tenantSpec{{floorRPS: 250}, {floorRPS: 750}}
+	s := New(Config{})
+	s.SetCatalog(testStart, setup.buildCatalog())
+	completeJobs(s)
+	submitJobsWithMaxTokens(s, testStart, 120, 16)
+	p := s.inventory.pools[0]
+	require.Greater(t, p.contracts[0].countExcessSlots(), p.contracts[0].burst+p.contracts[0].getTransitSlots())
+	assert.Nil(t, p.findExcessFlow(testStart.Add(refreshInterval)))
+}
