@@ -10,3 +10,5 @@
   With 32 or 8, where a batch is short, as on faster hardware, probes ran between the batches: in 6 of 6 runs the slot would have been freed after at most 40 ms, while the prompt ran for 1.7 to 4.4 s.
   That would exceed `--slots`, so the estimate stays.
 - **Test.** `TestJobStaysInItsShareUntilItsWorkerCanPreemptIt`; for the open part, `TestCachedPromptDoesNotHoldAClosedSlot`, which is expected to fail.
+- **Why no rule can decide it.** Ollama has no counters, and answers a closed request with nothing. So the worker sees only probes, and the runs above show that those are as fast during a prompt with short batches as after a cached one.
+  A rule that frees the slot in one case frees it in the other, which breaks P3.
