@@ -44,3 +44,21 @@ func TestPromptThatCannotBeRejectedWaitsForAUnaryJob(t *testing.T) {
 	f.completeJob(1)
 	assert.Equal(t, []uint64{1, 2}, f.started)
 }
+
+func TestUncoveredPromptWaitsForAUnaryJobBeyondHalfOfItsDeadline(t *testing.T) {
+	f := newBatchingFixture()
+	f.sendDispatch(1, withDeadline(4*time.Second))
+	f.sendDispatch(2, withPrompt(3*time.Second), withDeadline(4*time.Second))
+	f.advanceTime(3 * time.Second)
+	assert.Equal(t, []uint64{1}, f.started)
+}
+
+func TestLongPromptIsRejectedBehindAQueuedUnaryJob(t *testing.T) {
+	f := newBatchingFixture()
+	f.sendDispatch(1, withPrompt(0), func(d *protocol.Dispatch) { d.Assignment.TokenInterval = 50 * time.Millisecond })
+	f.sendDispatch(2, withPrompt(100*time.Millisecond), withDeadline(4*time.Second),
+		func(d *protocol.Dispatch) { d.Stream = false })
+	f.sendDispatch(3, withRejectEarly, withPrompt(900*time.Millisecond), withDeadline(4*time.Second))
+	assert.Equal(t, []uint64{1}, f.started)
+	assert.Equal(t, protocol.JobRejected, f.Results[3].State)
+}
