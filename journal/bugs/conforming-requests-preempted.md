@@ -39,3 +39,18 @@ Figures are simulated, on 256 slots with a 25 ms commit, unless they name a real
 
 **Tests:** `TestConformingRequestsThatBecomeLongAreNotPreempted`, `TestConformingRequestWiderThanItsConcurrencyIsNotPreempted`, `TestGrantedBurstIsNoExcess` and `TestTurnToLongRequestsWithASlowCommitDelaysNoContract`.
 The last now checks each contract's 99.9% over the sum of 40 runs, for one turn and for three; the old code fails with three. Its former check, each of 400 runs alone, allowed a contract of 829 requests no late one, and still fails in one run.
+
+## Real clusters
+
+One run each on 4 shared cores, before the third fix. "Before" is `cb51ec5f`, whose `bench` has no rule for preemptions.
+
+| Scenario | Useful work of the last phase, before | After | P7 |
+|---|---|---|---|
+| `bursts-and-cancels` | 10.4% | 8.9% | Both pass |
+| `flood` | 85.6% | 85.5% | Both pass |
+| `slow-workers` | 60.0% | 60.8% | Both fail, at 14 to 19% steal: 31 and 14 late |
+| `step-cancel-20ms` | 85.8% | 87.7% | Both pass |
+| `step-cancel-2s` | 70.5% | 70.9% | Both pass |
+| `other-contracts`, three runs | 95.6 to 96.6% | 95.4 to 96.4% | Before passes. After, two fail by the third cause |
+
+With the third fix, `other-contracts` passed three of three at 10 to 35% steal, and `tokens/azure.yaml` one of one. The other scenarios of `latency/` and `tokens/` were not run.
