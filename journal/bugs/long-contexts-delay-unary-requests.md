@@ -31,3 +31,18 @@ The last row was the best of about 25 variants on those seeds, and was not kept.
 Its last rule makes long conforming prompts [time out](long-prompt-slows-young-streams.md). Without these two, 12 rejections gave 25 of 981 late, but 134 slow streams instead of 71, close to the limit of P10. The rejections are in `experiments/unary-context-rejections.patch`.
 
 A wrong guess was that the shortest sampled step shows the idle time. Under a flood from the start no step is idle, so it is measured before the worker gets jobs.
+
+## Real clusters
+
+`scenarios/tokens/mooncake.yaml` on three cores of a shared machine. It still does not pass reliably, and these few runs show no gain.
+
+| Build | Runs that pass | Useful work in the three flooded phases, % | Wasted, % |
+|---|---|---|---|
+| Before, one run at a time | 2 of 2; 1 of 3 in the earlier runs | 56 to 60, 74 to 75, 85 to 87 | Up to 0.2 |
+| Preemption, one run at a time | 2 of 3 | 55 to 60, 70 to 75, 81 to 86 | Up to 4.4 |
+| **And the two rules below**, three runs at once | 4 of 6 | 52 to 66, 74 to 87, 80 to 88 | Up to 4.3 |
+
+Both late requests of the second row were unary, beside an assured prompt of 99,000 tokens that P7 did not cover. One such prompt was accepted while the unary job was still queued, and the other started after waiting for a quarter of its deadline.
+So queued unary jobs now count for the early rejection, and a prompt estimated at over two thirds of its deadline waits for a running one as long as its assignment allows.
+In 18 simulated seeds that changed 61 late of 1,500 to 54, and 115 slow streams of 22,300 to 137, which is within the variation between variants.
+Of the last row's failures, one was a single late request, and the other a violation of P10. Neither was traced.
