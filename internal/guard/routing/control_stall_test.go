@@ -68,11 +68,24 @@ func TestStallIsReportedToAllButTheProbesUntilOneIsAnsweredElsewhere(t *testing.
 
 func TestLeaderCountsAsAnsweringBrieflyAfterAnAnswerOrAnElection(t *testing.T) {
 	var queue heartbeatQueue
-	require.False(t, queue.isLeaderAnswering(time.Second, true))
+	require.False(t, queue.isLeaderAnswering(time.Second, 1, true))
 	queue.addHeartbeats(&protocol.Heartbeats{}, 1)
 	queue.takeAnsweredSummary(queue.takeSummaries(time.Second, 1)[0].Sequence, 1)
-	require.True(t, queue.isLeaderAnswering(2*time.Second, true))
-	require.False(t, queue.isLeaderAnswering(2*time.Second+maxAnswerGap, false))
-	require.True(t, queue.isLeaderAnswering(3*time.Second, true))
-	require.False(t, queue.isLeaderAnswering(3*time.Second+maxAnswerGap, true))
+	require.True(t, queue.isLeaderAnswering(2*time.Second, 1, true))
+	require.False(t, queue.isLeaderAnswering(2*time.Second+maxAnswerGap, 1, false))
+	require.True(t, queue.isLeaderAnswering(3*time.Second, 1, true))
+	require.False(t, queue.isLeaderAnswering(3*time.Second+maxAnswerGap, 1, true))
+}
+
+func TestElectionExtendsAnIdleGuardsLastAnswerOnlyOnce(t *testing.T) {
+	var queue heartbeatQueue
+	queue.addHeartbeats(&protocol.Heartbeats{}, 1)
+	queue.takeSummaries(0, 1) // This one is lost.
+	queue.addHeartbeats(&protocol.Heartbeats{}, 1)
+	queue.takeAnsweredSummary(queue.takeSummaries(0, 1)[0].Sequence, 1)
+	electedAt := protocol.Time(1).Add(time.Second)
+	queue.isLeaderAnswering(time.Second, electedAt, false)
+	queue.isLeaderAnswering(time.Second, electedAt, true)
+	require.False(t, queue.isLastAnswerOld(electedAt))
+	require.True(t, queue.isLastAnswerOld(electedAt.Add(maxAnswerGap)))
 }

@@ -36,7 +36,7 @@ type heartbeatQueue struct {
 	// hasNewAnswer is set by each answer, and answeredAt is when isLeaderAnswering last found it set.
 	hasNewAnswer, wasCatalogStale bool
 	answeredAt                    time.Duration
-	// idleSince is the wall time of the last answer if no other heartbeat was waiting then, and otherwise 0.
+	// idleSince is the wall time of the last answer if no later heartbeat was waiting then, and otherwise 0.
 	idleSince protocol.Time
 }
 
@@ -87,7 +87,7 @@ func (q *heartbeatQueue) takeAnsweredSummary(sequence uint64, wall protocol.Time
 	summary := q.sent[index].HeartbeatSummary
 	q.sent, q.hasNewAnswer = slices.Delete(q.sent, index, index+1), true
 	q.idleSince = 0
-	if len(q.sent)+len(q.renewals)+len(q.registrations) == 0 {
+	if index == len(q.sent) && len(q.renewals)+len(q.registrations) == 0 {
 		q.idleSince = wall
 	}
 	return summary
@@ -102,14 +102,14 @@ func (q *heartbeatQueue) isLastAnswerOld(wall protocol.Time) bool {
 
 // isLeaderAnswering reports whether the control leader has answered within maxAnswerGap. A catalog that is current
 // again counts as an answer, since the first summary after an election has none yet.
-func (q *heartbeatQueue) isLeaderAnswering(now time.Duration, isCatalogCurrent bool) bool {
+func (q *heartbeatQueue) isLeaderAnswering(now time.Duration, wall protocol.Time, isCatalogCurrent bool) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.hasNewAnswer || isCatalogCurrent && q.wasCatalogStale {
 		q.answeredAt = now
 	}
-	if isCatalogCurrent && q.wasCatalogStale {
-		q.idleSince = 0
+	if isCatalogCurrent && q.wasCatalogStale && q.idleSince != 0 {
+		q.idleSince = wall
 	}
 	q.hasNewAnswer, q.wasCatalogStale = false, !isCatalogCurrent
 	return q.answeredAt != 0 && now-q.answeredAt < maxAnswerGap
@@ -128,7 +128,7 @@ func (s *Server[C]) handleHeartbeats(payload []byte) error {
 // SendSummaries sends the waiting heartbeats to the control leader, at the monotonic time now.
 func (s *Server[C]) SendSummaries(now time.Duration) {
 	clusterTime, wall := s.process.ReadClocks()
-	isAnswering := s.heartbeats.isLeaderAnswering(now, isCatalogCurrent(clusterTime, s.Catalog.Get().Time))
+	isAnswering := s.heartbeats.isLeaderAnswering(now, wall, isCatalogCurrent(clusterTime, s.Catalog.Get().Time))
 	s.stall.setStatus(s.isControlStalled(clusterTime), isAnswering)
 	for _, summary := range s.heartbeats.takeSummaries(now, wall) {
 		if !s.process.DeliverSummary(s.Self, summary) {
