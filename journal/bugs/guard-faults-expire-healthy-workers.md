@@ -35,3 +35,16 @@ Seeds 2205, 2769 and 3264 failed, of those from 2000 to 3499. None showed the li
   the advice lasted 400 ms too long, and a worker follows it for 450 ms. A guard that had no other heartbeat waiting now keeps the time of the answer, and compares it at each ping. A busy guard is unchanged, so that an overload causes no more searches.
   `TestOnlyWorkerIsNotToldToStayAfterItsGuardHasLostTheLeader` failed before.
 - **An error of the simulation (3264).** A handshake with a paused guard waited for 5 s although that machine had restarted. The real socket has keepalives from its start, and the simulated one now has them too.
+
+| Cumulative, seeds 2000 to 3499 | Failed |
+|---|---|
+| Before | 3 |
+| Those two changes | 3 others: 2140, 2309, 3230 |
+| An election extends an idle guard's last answer only once | The same 3 |
+| A guard also counts as idle while earlier summaries are lost | 0 |
+
+The two of those that were traced had stale advice again, because a summary that an election had lost kept the guard from counting as idle. Three against none is weak evidence, and the limit above remains, so the known issue stays.
+
+**Under overload no gain or loss is shown.** `benchmarks/heartbeats` ran 5 guards and 800 workers on 3 busy cores, with the first two changes, [padded heartbeats](link-that-drops-large-packets.md) and [the search past stalled handshakes](changing-route-expires-workers.md).
+Of the runs that were steady before the pause, the old build stayed saturated after it in 4 of 6, and the new one in 6 of 6. The new one did so too without the padding (1 of 1), and without the change of the search (2 of 2).
+With a start over 8 s, each build was mostly saturated before the pause; with one over 25 s, one run of the new build was. The guards' steady load was 0.63 to 1.02 cores before, and 0.73 to 0.91 after.
