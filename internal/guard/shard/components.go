@@ -14,10 +14,26 @@ type stepState struct {
 	now             protocol.Time    // the ledger's cluster time
 	elapsed         time.Duration    // the time base of all timers
 	shedsBestEffort bool             // see Leader.ShedBestEffort
+	// minStreamTimeoutAt gives the assigned streams a whole margin after a decrease of request_timeout.
+	minStreamTimeoutAt time.Duration
 }
 
 func (s *stepState) getTimeLeft(state *ledger.Ticket) time.Duration {
-	return s.catalog.Settings.RequestTimeout - s.getAge(state.Arrival)
+	timeLeft := s.catalog.Settings.RequestTimeout - s.getAge(state.Arrival)
+	if s.elapsed < s.minStreamTimeoutAt && state.Stream && state.Assignment != 0 {
+		return max(timeLeft, s.minStreamTimeoutAt-s.elapsed)
+	}
+	return timeLeft
+}
+
+// getMarginTimeLeft returns the Stop.TimeLeft of an assigned ticket.
+func (s *stepState) getMarginTimeLeft(state *ledger.Ticket) time.Duration {
+	if state.Stream {
+		if timeLeft := s.getTimeLeft(state); timeLeft <= protocol.GetTimeoutMargin(s.catalog.Settings.RequestTimeout) {
+			return max(timeLeft, 0)
+		}
+	}
+	return 0
 }
 
 // getAge returns the cluster time since start, without its recent steps and its corrections.

@@ -259,6 +259,8 @@ func (l *Leader) setCatalog(current *catalog.Catalog) {
 	l.admitter.EarliestTime, l.admitter.LatestTime = current.GetTimeBounds()
 	if previous == nil {
 		l.restorer.restoreTickets()
+	} else if timeout := current.Settings.RequestTimeout; timeout < previous.Settings.RequestTimeout {
+		l.step.minStreamTimeoutAt = l.step.elapsed + protocol.GetTimeoutMargin(timeout)
 	}
 	if previous == nil || !previous.Workers.IsSame(current.Workers) {
 		l.workers.setCatalog(previous, current)

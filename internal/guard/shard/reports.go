@@ -68,7 +68,8 @@ func (h *reportHandler) handleStopReply(reply *protocol.StopReply) {
 	}
 	state := reply.State
 	open.stop.needsProbe = false
-	if state == protocol.JobFinished && open.stop.isOnlyProbed() && !reply.Outcome.NeverStarted {
+	if state == protocol.JobFinished && open.stop.isOnlyProbed() && !reply.Outcome.NeverStarted &&
+		h.step.getMarginTimeLeft(h.tickets.getState(open)) == 0 {
 		// Only the slots are freed. The gateway may still report the outcome, with its FirstContentTime.
 		state = protocol.JobSlotsFreed
 	}

@@ -140,7 +140,8 @@ func (r *reviewer) reviewAssigned(open *ticket) {
 		r.sendStop(open, protocol.StopOrphan)
 	case open.stopReason != protocol.StopNone || open.stop.required:
 		r.sendStop(open, open.getStopReason(state.Shared))
-	case r.step.elapsed >= open.stop.nextProbeAt && (open.stop.needsProbe || r.areHoldersSilent(open)):
+	case r.step.elapsed >= open.stop.nextProbeAt &&
+		(open.stop.needsProbe || r.areHoldersSilent(open) || r.step.getMarginTimeLeft(state) > 0):
 		r.sendStop(open, protocol.StopProbe)
 	}
 }
@@ -182,6 +183,7 @@ func (r *reviewer) sendStop(open *ticket, reason protocol.StopReason) {
 	}
 	r.log.stops = append(r.log.stops, Stop{Retries: open.stop.unanswered, Stop: protocol.Stop{Shard: r.shard,
 		Worker: worker.ID, Incarnation: worker.Incarnation, Ticket: state.ID, Assignment: state.Assignment, Reason: reason,
+		TimeLeft:      r.step.getMarginTimeLeft(state),
 		IsConditional: state.Shared && open.stopReason != protocol.StopNone && !state.IsCancelRequested}})
 	if reason == protocol.StopProbe {
 		open.stop.nextProbeAt = r.step.elapsed + stopInterval

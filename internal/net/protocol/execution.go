@@ -272,8 +272,8 @@ const (
 	StopOrphan
 	// StopGatewayLost ends it with CodeGatewayLost, unbilled: a gateway cannot serve a client that has no Idempotency-Key.
 	StopGatewayLost
-	// StopProbe only asks for the job's state, because its gateway is silent. It fences nothing, and an
-	// assignment that is queued or unknown counts as JobRunning.
+	// StopProbe only asks for the job's state, because its gateway is silent or for Stop.TimeLeft. It fences
+	// nothing, and an assignment that is queued or unknown counts as JobRunning.
 	StopProbe
 )
 
@@ -291,6 +291,15 @@ type Stop struct {
 	// IsConditional leaves a started job running while an attached gateway has a client. The leader does not know
 	// the holders of a shared ticket whose gateways are cut off from it.
 	IsConditional bool
+	// TimeLeft, unless 0, says that the ticket is a stream within its GetTimeoutMargin, and when the leader will fail it
+	// unbilled. It needs cluster version 1.
+	TimeLeft time.Duration
+}
+
+// GetTimeoutMargin returns the last part of a timeout. A stream that generates in it ends at once, so that the
+// outcome with its bill reaches the leader before the timeout. The least request_timeout is 1 s.
+func GetTimeoutMargin(timeout time.Duration) time.Duration {
+	return min(max(timeout, time.Second)/8, 5*time.Second)
 }
 
 // Code implements codec.Codable.
@@ -303,6 +312,11 @@ func (s *Stop) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Assignment)
 	codec.Uint(c, &s.Reason)
 	codec.Flags(c, &s.IsConditional)
+	if c.GetClusterVersion() >= 1 {
+		codec.Duration(c, &s.TimeLeft)
+	} else if c.IsDecoding() {
+		s.TimeLeft = 0
+	}
 }
 
 // StopReply (worker to guard) answers a Stop on the connection that carried it.

@@ -54,7 +54,7 @@ func (h *Host) appendEvents(now protocol.Time, job *Job, events []byte, isConten
 		h.cancelJob(now, job, protocol.CodeOutputTooLarge)
 		return
 	}
-	if isContent && stream.contentEnd > 0 && job.isWithinTimeoutMargin(now) {
+	if isContent && stream.contentEnd > 0 && now > job.delivery.marginStart {
 		job.delivery.hasReachedTimeout = true
 		h.pushWaitingEvents(now, job)
 		job.requestDeliveredBytes(nil) // An executor that does not stop within the margin leaves no time to ask.

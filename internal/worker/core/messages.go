@@ -184,6 +184,9 @@ func (h *Host) stopAssignment(
 		return protocol.JobRunning, protocol.Outcome{}
 	}
 	entry, _ := check.Claim(stop.Assignment)
+	if entry.Job != nil && stop.TimeLeft > 0 {
+		h.applyTimeLeft(now, entry.Job, stop.TimeLeft)
+	}
 	switch job := entry.Job; {
 	case job == nil:
 	case stop.Reason == protocol.StopProbe:

@@ -98,8 +98,11 @@ func (h *Host) Complete(now protocol.Time, job *Job, completion Completion) {
 	case outcome.Cause == protocol.CodeNone:
 		h.finishCompletion(now, job, body)
 	case job.awaitsAcks():
+		if job.phase == phaseRunning {
+			h.limitOutcomeWait(job, max(now, job.delivery.marginStart), job.deadline)
+		}
 		job.phase = phaseAwaitingAcks
-		job.deadline = now.Add(ackTimeout)
+		job.deadline = min(job.deadline, now.Add(ackTimeout))
 		h.timers.Schedule(&job.timer, job.deadline)
 	default:
 		h.finishJob(now, job, body)
@@ -121,6 +124,7 @@ func (h *Host) cancelJob(now protocol.Time, job *Job, cause protocol.Code) {
 	job.Worker.running[job.Assignment.Priority].remove(job)
 	job.Worker.cancelling.pushBack(job)
 	job.phase, job.outcome.Cause = phaseCancelling, cause
+	h.limitOutcomeWait(job, max(now, job.delivery.marginStart), job.deadline)
 	job.Worker.executor.Cancel(now, job)
 }
 

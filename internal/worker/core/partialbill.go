@@ -11,13 +11,6 @@ import (
 // A stream that its own output ends (Job.isEndedByOutput) is billed for the events that a gateway has
 // written to a client. A slow client may be far behind the executor, so the outcome waits for the gateways' offsets.
 
-// The leader fails a ticket unbilled at its timeout. So a stream that is still generating ends earlier, by a fraction
-// of its timeout up to maxTimeoutMargin, in which the executor stops and the gateways report their offsets.
-const (
-	timeoutMarginDivisor = 8
-	maxTimeoutMargin     = 5 * time.Second
-)
-
 // contentMark is the count of completion tokens at the end of an event with generated content.
 type contentMark struct {
 	endOffset, tokenCount uint32
@@ -44,16 +37,41 @@ type streamDelivery struct {
 	byteCount uint64
 	// errorBody is the Completion.Body of a failure whose outcome waits for Acks.
 	errorBody []byte
-	// hasReachedTimeout says that the executor emitted content while Job.isWithinTimeoutMargin.
+	// hasReachedTimeout says that the executor emitted content after marginStart.
 	hasReachedTimeout bool
+	// marginStart is the start of the job's protocol.GetTimeoutMargin.
+	marginStart protocol.Time
 }
 
 func (j *Job) isEndedByOutput() bool {
 	return j.outcome.Cause.IsCausedByOutput() || j.delivery.hasReachedTimeout
 }
 
-func (j *Job) isWithinTimeoutMargin(now protocol.Time) bool {
-	return j.deadline.Sub(now) < min(j.Assignment.Timeout/timeoutMarginDivisor, maxTimeoutMargin)
+// setTimeoutMargin starts the margin at start, but leaves the job at least half of its time.
+func (j *Job) setTimeoutMargin(start protocol.Time) {
+	j.delivery.marginStart = max(start, j.start.Add(j.deadline.Sub(j.start)/2))
+}
+
+// applyTimeLeft takes Stop.TimeLeft. Assignment.Timeout gives too short a margin for a ticket that has waited, and too
+// late a deadline after a late Dispatch or a decrease of request_timeout.
+func (h *Host) applyTimeLeft(now protocol.Time, job *Job, timeLeft time.Duration) {
+	switch job.phase {
+	case phaseRunning:
+		job.deadline = min(job.deadline, now.Add(timeLeft))
+		job.setTimeoutMargin(min(job.delivery.marginStart, now))
+	case phaseCancelling, phaseAwaitingAcks:
+		h.limitOutcomeWait(job, now, now.Add(timeLeft))
+	default:
+	}
+}
+
+// limitOutcomeWait makes a stopped stream wait for its executor and its gateways only until halfway from start to
+// timeoutAt, when the leader would fail the ticket unbilled.
+func (h *Host) limitOutcomeWait(job *Job, start, timeoutAt protocol.Time) {
+	if len(job.delivery.marks) > 0 {
+		job.deadline = min(job.deadline, start.Add(timeoutAt.Sub(start)/2))
+		h.timers.Schedule(&job.timer, job.deadline)
+	}
 }
 
 func (d *streamDelivery) recycle() streamDelivery {

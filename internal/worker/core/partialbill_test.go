@@ -109,3 +109,81 @@ func TestOversizedStreamIsBilledIfItsExecutorOutlastsTheTimeout(t *testing.T) {
 	require.True(t, outcome.Billed)
 	require.EqualValues(t, 5, outcome.CompletionTokens)
 }
+
+const contentEvent = "event\n\n"
+
+// newStreamingFixture has a job with one delivered token, whose executor never stops.
+func newStreamingFixture() *fixture {
+	f := newFixture(core.NewDefaultLimits(), 1, time.Second)
+	f.sendDispatch(1)
+	f.host.Emit(f.now, f.jobs[1], []byte(contentEvent), core.Tokens{Completion: 1})
+	f.host.HandleAcks(f.now, f.Session, &protocol.Acks{
+		Acks: []protocol.Ack{{Ticket: 1, HasDeliveredContent: true, DeliveredBytes: uint64(len(contentEvent))}},
+	})
+	return f
+}
+
+func TestStoppedStreamIsBilledBeforeTheTimeoutOfItsTicket(t *testing.T) {
+	const timeLeft = 400 * time.Millisecond
+	emitToken := func(f *fixture) { f.host.Emit(f.now, f.jobs[1], []byte(contentEvent), core.Tokens{Completion: 2}) }
+	for name, test := range map[string]struct {
+		stopJob func(*fixture)
+		cause   protocol.Code
+	}{
+		"executor that cannot cancel": {emitToken, protocol.CodeTimeout},
+		"client that leaves":          {func(f *fixture) { f.sendStop(1, protocol.StopCancelBilled) }, protocol.CodeCancelled},
+		"silent gateway": {func(f *fixture) {
+			f.host.Complete(f.now, f.jobs[1], core.Completion{Failed: true, IsInvalidOutput: true})
+		}, protocol.CodeInvalidOutput},
+	} {
+		for _, isTimeoutLowered := range []bool{false, true} {
+			f := newStreamingFixture()
+			if isTimeoutLowered {
+				f.advanceTime(time.Second)
+				f.sendTimeLeft(timeLeft)
+				f.advanceTime(time.Millisecond)
+			} else {
+				f.advanceTime(f.jobs[1].Assignment.Timeout - timeLeft)
+			}
+			test.stopJob(f)
+			f.advanceTime(timeLeft / 2)
+			require.Contains(t, f.Results, uint64(1), "%s, isTimeoutLowered=%t", name, isTimeoutLowered)
+			require.Equal(t, test.cause, f.Results[1].Outcome.Cause, name)
+			require.True(t, f.Results[1].Outcome.Billed, name)
+		}
+	}
+}
+
+func (f *fixture) sendTimeLeft(timeLeft time.Duration) {
+	f.host.HandleStop(f.now, f.Session, &protocol.Stop{Incarnation: f.worker.Incarnation, Ticket: 1, Assignment: 1,
+		Reason: protocol.StopProbe, TimeLeft: timeLeft})
+}
+
+func TestCancelledStreamIsBilledBeforeALoweredTimeout(t *testing.T) {
+	f := newStreamingFixture()
+	f.sendStop(1, protocol.StopCancelBilled)
+	f.advanceTime(time.Second)
+	require.Empty(t, f.Results, "the outcome waits for the executor's count")
+	f.sendTimeLeft(time.Second)
+	f.advanceTime(time.Second / 2)
+	require.True(t, f.Results[1].Outcome.Billed)
+}
+
+func TestStreamThatStartsWithinTheMarginKeepsHalfOfItsTime(t *testing.T) {
+	f := newStreamingFixture()
+	f.sendTimeLeft(time.Second)
+	f.advanceTime(400 * time.Millisecond)
+	f.host.Emit(f.now, f.jobs[1], []byte(contentEvent), core.Tokens{Completion: 2})
+	f.host.Complete(f.now, f.jobs[1], core.Completion{})
+	require.Contains(t, f.Results, uint64(1))
+	require.Equal(t, protocol.CodeNone, f.Results[1].Outcome.Cause)
+}
+
+func TestSilentStreamIsNotBilledAtALoweredTimeout(t *testing.T) {
+	f := newStreamingFixture()
+	f.sendTimeLeft(time.Second)
+	f.advanceTime(time.Second)
+	f.sendStop(1, protocol.StopTimeout)
+	require.Equal(t, protocol.CodeTimeout, f.Results[1].Outcome.Cause)
+	require.False(t, f.Results[1].Outcome.Billed)
+}
