@@ -120,11 +120,13 @@ func (l *Leader) advanceMove(change *catalog.Change, moving *catalog.Ownership) 
 	setOwners(l.catalog, change, moving.Tenant, next.Owners)
 }
 
-// expireOwners marks the sealed owners whose request IDs are all past the retention.
+// expireOwners marks the sealed owners whose request IDs are all past the retention, and whose results are past
+// theirs: no lookup passes an expired owner.
 func (l *Leader) expireOwners(change *catalog.Change) {
 	watermark := l.catalog.GetRetentionWatermark(change.Time)
 	isDue := func(owner catalog.Owner) bool {
-		return owner.State == catalog.OwnerSealed && owner.LastWindow < watermark
+		return owner.State == catalog.OwnerSealed && owner.LastWindow < watermark &&
+			owner.LastWindow < l.getResultWatermark(watermark)
 	}
 	for _, ownership := range l.catalog.Ownerships {
 		if index := slices.IndexFunc(ownership.Owners, isDue); index >= 0 {
@@ -133,6 +135,17 @@ func (l *Leader) expireOwners(change *catalog.Change) {
 			setOwners(l.catalog, change, ownership.Tenant, owners)
 		}
 	}
+}
+
+// getResultWatermark is the retention watermark with the longest life of an unfetched result as the retention.
+func (l *Leader) getResultWatermark(retentionWatermark protocol.Window) protocol.Window {
+	var resultRetention time.Duration
+	for worker := range l.catalog.Workers.All() {
+		resultRetention = max(resultRetention, worker.ResultRetention)
+	}
+	settings := &l.catalog.Settings
+	return retentionWatermark.Start().Add(settings.RequestIDRetention - settings.RequestTimeout).
+		Add(-resultRetention).Window()
 }
 
 // getAcknowledgedVersion returns the latest version of the plans that a shard has reported as committed.

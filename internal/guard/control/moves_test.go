@@ -72,3 +72,17 @@ func TestLargestRequestIDRetentionExpiresNoOwner(t *testing.T) {
 	c.run(time.Minute)
 	require.Equal(t, catalog.OwnerSealed, c.catalog.Ownerships.GetOwners(1)[0].State)
 }
+
+func TestFormerOwnerOutlastsItsUnfetchedResults(t *testing.T) {
+	const timeout, resultRetention = 30 * time.Second, 2 * time.Minute
+	c := newFullCluster(t, 0)
+	c.catalog.Settings.RequestTimeout, c.catalog.Settings.RequestIDRetention = timeout, timeout
+	c.registerWorker(resultRetention)
+	require.NoError(t, c.step(control.MoveTenant("t0", 1)))
+	c.acknowledgePlans(1)
+	c.acknowledgePlans(0)
+	c.run(timeout + resultRetention)
+	require.Equal(t, catalog.OwnerSealed, c.catalog.Ownerships.GetOwners(1)[0].State)
+	c.run(protocol.MaxAttemptAge + 2*time.Second)
+	require.Equal(t, catalog.OwnerExpired, c.catalog.Ownerships.GetOwners(1)[0].State)
+}

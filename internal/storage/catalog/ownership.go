@@ -30,7 +30,7 @@ const (
 	OwnerSealing
 	// OwnerSealed has committed that, and has reported Owner.LastWindow and Owner.LastEmbeddedWindow.
 	OwnerSealed
-	// OwnerExpired has been sealed for longer than request_id_retention.
+	// OwnerExpired has been sealed for longer than request_id_retention, and than its results are kept.
 	OwnerExpired
 )
 
