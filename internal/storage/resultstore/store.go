@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/url"
 	"os"
 	"path"
@@ -319,6 +320,9 @@ func (s *Store) visitKeys(ctx context.Context, visit func(key string) (continues
 	if err != nil {
 		return err
 	}
+	if s.IsDirectory() {
+		return s.visitFiles(ctx, visit)
+	}
 	for token := blob.FirstPageToken; len(token) > 0; {
 		var objects []*blob.ListObject
 		if objects, token, err = bucket.ListPage(ctx, token, listPageSize, &blob.ListOptions{Prefix: s.prefix}); err != nil {
@@ -331,4 +335,19 @@ func (s *Store) visitKeys(ctx context.Context, visit func(key string) (continues
 		}
 	}
 	return nil
+}
+
+// visitFiles is visitKeys for a directory. The listing of fileblob fails if another process removes a file meanwhile.
+// Like that, it skips the directories that it cannot read.
+func (s *Store) visitFiles(ctx context.Context, visit func(key string) (continues bool, err error)) error {
+	return fs.WalkDir(os.DirFS(s.GetPath("")), ".", func(key string, entry fs.DirEntry, readError error) error {
+		if readError != nil || entry.IsDir() || ctx.Err() != nil {
+			return ctx.Err()
+		}
+		continues, err := visit(key)
+		if !continues && err == nil {
+			return fs.SkipAll
+		}
+		return err
+	})
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/testing/s3server"
@@ -170,4 +171,20 @@ func BenchmarkWriteToDirectory(b *testing.B) {
 	for name := testName; b.Loop(); name.Ticket++ {
 		require.NoError(b, store.Write(b.Context(), name, output))
 	}
+}
+
+func TestConcurrentSweepsOfADirectoryDoNotFail(t *testing.T) {
+	url := FormatDirectoryURL(t.TempDir())
+	store, name := newPreparedStore(t, url, "owner"), testName
+	require.NoError(t, os.MkdirAll(filepath.Dir(store.GetPath(name.String())), 0o700))
+	for range 3 * listPageSize {
+		name.Ticket++
+		require.NoError(t, os.WriteFile(store.GetPath(name.String()), nil, 0o600))
+	}
+	var sweeps errgroup.Group
+	for range 8 {
+		sweeps.Go(func() error { return New(url, "owner").RemoveExpired(t.Context(), name.Window+1) })
+	}
+	require.NoError(t, sweeps.Wait())
+	require.Empty(t, listNames(t, store))
 }
