@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/floorguard/floorguard/internal/net/codec"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/requestid"
 )
@@ -106,8 +107,11 @@ func (q *attemptQueue) getLookupQuotaLimit(request *Request) int {
 
 // handleKeyLookup takes the answer to a key lookup. The request stays in the lookup quota until its decision, so that
 // the quota also bounds a flood of duplicates.
-func (q *attemptQueue) handleKeyLookup(request *Request, update *protocol.Update) {
-	if isOpen(update.State) || update.State == protocol.StateClosed && !update.Outcome.FreesRequestID() {
+func (q *attemptQueue) handleKeyLookup(request *Request, update *protocol.Update, version codec.ClusterVersion) {
+	// An open ticket may free its key before the Attempt arrives. For one without a model, a leader of cluster version 0
+	// then logs a refusal that the client never gets.
+	mayAttach := request.Refusal == EndAnswered || version >= 1
+	if isOpen(update.State) && mayAttach || update.State == protocol.StateClosed && !update.Outcome.FreesRequestID() {
 		request.admission.queue.lookup = lookupFound
 		request.Attempt.Redirect = protocol.Redirect{} // That of a query has no window counts.
 		restateRequest(request)

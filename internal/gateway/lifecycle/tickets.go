@@ -110,7 +110,7 @@ func (t *ticketTracker) handleUpdate(s *shardState, update *protocol.Update) {
 	case update.IsRedirected:
 		t.redirector.followRedirect(request, update)
 	case request.isKeyLookup():
-		s.attempts.handleKeyLookup(request, update)
+		s.attempts.handleKeyLookup(request, update, t.catalog.ClusterVersion)
 	case update.State == protocol.StateUndecided && request.phase == phaseHolding && watchSupersededTicket(request):
 	case update.State == protocol.StateUndecided:
 		t.finishRequest(request, EndUnavailable)
