@@ -28,6 +28,7 @@ type evictionCandidate struct {
 func (s *Server) evictConnections(isForHeavySource bool) {
 	byAccount := make(map[*Account][]evictionCandidate)
 	acceptedByAccount := make(map[*Account][]evictionCandidate)
+	idleByAccount := make(map[*Account][]evictionCandidate)
 	protectedCount := 0
 	for _, conn := range s.listConnections() {
 		phase, since := conn.getPhase()
@@ -41,15 +42,14 @@ func (s *Server) evictConnections(isForHeavySource bool) {
 		}
 		account, group := conn.socket.account.Load(), byAccount
 		if phase == phaseIdle && account.ReservedConnections.Load() > 0 && s.getElapsed()-since < minFloorEvictionAge {
-			protectedCount++
-			continue
-		}
-		if conn.getListener() != nil {
+			group, protectedCount = idleByAccount, protectedCount+1
+		} else if conn.getListener() != nil {
 			group, protectedCount = acceptedByAccount, protectedCount+1
 		}
 		group[account] = append(group[account], evictionCandidate{conn, phase, since})
 	}
-	if !isForHeavySource && protectedCount >= s.getHeavyLimit() {
+	evictsAccepted := !isForHeavySource && protectedCount >= s.getHeavyLimit()
+	if evictsAccepted {
 		byAccount = acceptedByAccount
 	}
 	getExcess := func(account *Account) int64 {
@@ -58,6 +58,10 @@ func (s *Server) evictConnections(isForHeavySource bool) {
 	for _, account := range slices.SortedFunc(maps.Keys(byAccount), func(a, b *Account) int {
 		return cmp.Compare(getExcess(b), getExcess(a))
 	}) {
+		// An account could otherwise end its own streams, unbilled, by keeping idle connections.
+		if evictsAccepted && s.evictCandidates(idleByAccount[account]) {
+			return
+		}
 		// One account's flood must not close another's connections.
 		if isForHeavySource && getExcess(account) <= 0 || s.evictCandidates(byAccount[account]) ||
 			len(byAccount[account]) > s.MaxConnections/16+1 {

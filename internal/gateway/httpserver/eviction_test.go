@@ -31,3 +31,26 @@ func TestEvictionResetsNoRequestOfALaggingClient(t *testing.T) {
 	}
 	require.Zero(t, f.GetEvictionCount())
 }
+
+func TestIdleConnectionIsEvictedBeforeARequestOfItsAccount(t *testing.T) {
+	f := startServer(t, time.Minute)
+	f.handler.accounts[1].ReservedConnections.Store(100)
+	request := formatPost("/", "Account: 1\r\n", "a")
+	for range f.MaxConnections / 2 {
+		f.connect(request).requireResponse(http.StatusOK, "a")
+	}
+	for range f.MaxConnections / 2 {
+		f.connect(formatPost("/hold", "Account: 1\r\n", "a"))
+	}
+	countRequests := func() (requestCount int) {
+		for _, conn := range f.listConnections() {
+			if conn.getListener() != nil {
+				requestCount++
+			}
+		}
+		return requestCount
+	}
+	require.Eventually(t, func() bool { return countRequests() == f.MaxConnections/2 }, time.Minute, time.Millisecond)
+	f.connect(request).requireResponse(http.StatusOK, "a")
+	require.Equal(t, f.MaxConnections/2, countRequests())
+}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 var completedOnWorker1 = protocol.Update{
@@ -216,4 +217,16 @@ func TestLargestRequestTimeoutEndsNoHold(t *testing.T) {
 	h.update(h.submit(newRequest(assuredTenant)), protocol.Update{State: protocol.StateQueued})
 	h.runFor(holdGrace + 2*time.Second)
 	require.Empty(t, h.finished)
+}
+
+// A tenant can fill a gateway with its own connections, and so cause the eviction.
+func TestEvictedStreamWithoutAKeyIsNotFree(t *testing.T) {
+	knownbug.ExpectFailure(t, "delivered output is free", func(t *testing.T) {
+		h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
+		request.Attempt.GeneratedID, request.Attempt.Stream = true, true
+		h.pushChunk(h.startRunning(request), 0, []byte("abc"), true)
+		h.Evict(h.time, request)
+		h.runFor(5 * time.Millisecond)
+		require.NotEqual(t, protocol.StopGatewayLost, h.takeItems().Releases[0].Reason, "delivered output is free")
+	})
 }
