@@ -9,6 +9,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 const cutOffGateway, healthyGateway protocol.Incarnation = 1, 2
@@ -148,4 +149,17 @@ func TestCutOffGatewayDoesNotExhaustMaxConcurrency(t *testing.T) {
 		require.Equal(t, protocol.Assured, update.Class)
 		require.Equal(t, update.Handle != r.lastHandle, update.Outcome.FreesRequestID())
 	}
+}
+
+func TestDeferredTicketWaitsForItsDeadlineAtMaxConcurrency(t *testing.T) {
+	knownbug.ExpectFailure(t, "failed before deadline_ms", func(t *testing.T) {
+		r := &cutOffRun{fixture: newFixture(t, 1000)}
+		contract := r.catalog.Plans[0].Contracts[0]
+		contract.MaxConcurrency, contract.Deadline = 4, 2500*time.Millisecond
+		r.changeCatalog(catalog.Change{PlansVersion: 2, Plans: catalog.Plans{{Contracts: []catalog.Contract{contract}}}})
+		r.offerRequests(2)
+		for _, update := range r.send(healthyGateway, protocol.ShardRequest{Attempts: []protocol.Attempt{r.newAttempt("b")}}) {
+			require.NotEqual(t, protocol.StateClosed, update.State, "an assured ticket failed before deadline_ms")
+		}
+	})
 }
