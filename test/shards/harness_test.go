@@ -67,13 +67,23 @@ type cluster struct {
 }
 
 func startCluster(t *testing.T, guardCount, shardCount, workerCount int, guardArguments ...string) *cluster {
+	return startClusterWithArguments(t, guardCount, shardCount, workerCount, guardArguments, nil)
+}
+
+func startClusterWithArguments(
+	t *testing.T,
+	guardCount, shardCount, workerCount int,
+	guardArguments, workerArguments []string,
+) *cluster {
 	tenantsFile := filepath.Join(t.TempDir(), "tenants.yaml")
 	require.NoError(t, os.WriteFile(tenantsFile, []byte("tenants: [{name: flood}]"), 0o600))
 	nodes, err := devcluster.Start(
 		t.Context(),
 		devcluster.Options{Directory: t.TempDir(), TenantsFile: tenantsFile, Guards: guardCount, Shards: shardCount,
 			Gateways: 1, Workers: workerCount, Slots: workerSlots, CapacityRPS: workerRPS, ServiceTimeMS: 10,
-			ExtraArguments: map[string][]string{"gateway": {"--decision-timeout", "4s"}, "guard": guardArguments}},
+			ExtraArguments: map[string][]string{
+				"gateway": {"--decision-timeout", "4s"}, "guard": guardArguments, "worker": workerArguments,
+			}},
 	)
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, nodes.Stop()) })

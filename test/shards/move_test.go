@@ -134,7 +134,7 @@ func TestRequestIDsAndOpenTicketsSurviveAMoveAndARestart(t *testing.T) {
 // Shard 0 must forget the first use of the request ID, because the last move puts it before the shard of the second.
 func TestARequestIDThatIsReusedAfterItsRetentionKeepsItsNewTicket(t *testing.T) {
 	const tenant = "flood"
-	c := startCluster(t, 1, 3, 2)
+	c := startClusterWithArguments(t, 1, 3, 2, nil, []string{"--result-retention=1s"})
 	setRetention := func(retention time.Duration) {
 		var request admin.ApplyRequest
 		request.Settings = config.Settings{
