@@ -2,7 +2,7 @@
 
 - **Found by:** an independent tester (a model) of clients' histories.
 - **Symptom:** On a worker with `--cancel-delay never`, a stream that was read until `request_timeout` (371 tokens) and one that its client abandoned (95) were unbilled timeouts.
-  So was a stream of 4,493 tokens after `request_timeout` was lowered, and one that was assigned late.
+  So was a stream of 4,493 tokens after `request_timeout` was lowered, and about half of 60 streams that had waited for a slot (none since the fix).
 - **Cause:** The leader fails a ticket unbilled at its timeout. The worker's outcome waited for the executor and the gateways until the worker's own deadline, which is always a little later.
   The worker also took its margin from `Assignment.Timeout`, which is only the remaining time, under the setting of that moment.
 - **Fix:** A stopped stream waits only for half of what remains of its margin. Within the margin the leader's `Stop`s have the time left (cluster version 1), which corrects the worker's margin and deadline.
