@@ -13,3 +13,8 @@ CI found the first. A developer (a model) found the others, or their causes, by 
 | `TestReleasedDataOpens` | From reading: `report` printed a row for each second since a recording, which would pass the limit of 5 million after 58 days | `--interval 1h` |
 
 With 24 copies of the race build on three cores, the two backend tests failed in 69 and 4 of 72 runs. After the fixes both passed 24 of 24.
+
+## A simulated clock step was checked before a leader could take it
+
+Seed 62 of `TestStepOfClusterTimeUnderLoad` began to fail when simulated handshakes got keepalives. One guard had an empty disk, the control group had no leader until 1.1 s after the faults, and the check came 0.88 s later.
+A leader steps only after it has seen the clocks ahead for 1 s, as docs/failures.md says. The check now also waits until the leader has led for 1.2 s. It is unchanged wherever the election is within 0.8 s of the faults' end.

@@ -86,7 +86,7 @@ type Conn struct {
 	// isTemporary says that the server was above its soft limit when it accepted the connection.
 	isTemporary bool
 	// recordedAccount is the last one that recordAccount has added to source.
-	recordedAccount *Account
+	recordedAccount atomic.Pointer[Account]
 	// handshakeStart and handshakeEnd bound the TLS handshake and its waits, since Server.start.
 	handshakeStart, handshakeEnd time.Duration
 

@@ -25,12 +25,12 @@ type sourceAccounts struct {
 	index int
 }
 
-// recordAccount takes the account of each request, on the socket's reader.
+// recordAccount takes the account of each request.
 func (c *Conn) recordAccount(account *Account) {
-	if account == nil || account == c.recordedAccount || account.FloorRPS.Load() == 0 {
+	if account == nil || account == c.recordedAccount.Load() || account.FloorRPS.Load() == 0 {
 		return
 	}
-	c.recordedAccount = account
+	c.recordedAccount.Store(account)
 	accounts := &c.source.accounts
 	accounts.mutex.Lock()
 	defer accounts.mutex.Unlock()

@@ -78,6 +78,8 @@ type replica struct {
 	applied   uint64
 	installed map[uint64]snapshot // by index
 	sending   map[uint64]bool     // by peer
+	// electedAt is the start of its latest leadership.
+	electedAt time.Duration
 }
 
 func (g *guard) openReplica(group uint32, state stateMachine) *replica {
@@ -178,6 +180,7 @@ func (r *replica) applyEvents() {
 		case core.EventLead:
 			r.logf("%s leads group %d", r.name, r.group)
 			r.result.Elections++
+			r.electedAt = r.now
 			r.state.lead(event.Tenure)
 		case core.EventStepDown:
 			r.logf("%s steps down in group %d", r.name, r.group)

@@ -309,6 +309,9 @@ func (s *simulation) checkLiveness() (healedAt time.Duration) {
 	// Packets that a fault delayed arrive within 2 s, and a contract change takes effect.
 	s.runFor(max(s.faultsEnd+s.GatewayOutage+2*time.Second-s.now, 0))
 	s.waitUntil(healingTimeout, s.findUnfinishedWork)
+	if s.ClockStep != 0 { // A control leader steps cluster time once it has seen the wall clocks ahead for 1 s.
+		s.runFor(max(s.findLeader(protocol.ControlGroup).electedAt+1200*time.Millisecond-s.now, 0))
+	}
 	if s.drawPercent(30) { // The floors are then offered while cluster time steps forward.
 		s.stepAllWallClocks()
 	}
