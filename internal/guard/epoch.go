@@ -37,6 +37,8 @@ const (
 	// supersededDirectoryName holds the replicas whose history a restore has replaced.
 	supersededDirectoryName = "superseded"
 	controlCallTimeout      = 5 * time.Second
+	// maxRevocationInterval exceeds the time between two changes of a restore report, also if its call is repeated.
+	maxRevocationInterval = time.Second
 )
 
 // newEpochCall returns the first call of a control leadership.
@@ -246,11 +248,20 @@ func (n *Node) executeUntilRevoked(ctx context.Context, command control.Command)
 			err := command(current, change)
 			revokes.Store(len(change.Revocations) > 0 ||
 				slices.ContainsFunc(change.Keys, func(key catalog.Key) bool { return key.Revoked }))
+			if revokes.Load() {
+				n.lastRepeatedRevocation.Store(new(time.Now()))
+			}
 			return err
 		})
 		hasRevoked = revokes.Load()
 	}
 	return err
+}
+
+// IsRepeatingRevocations reports whether this process, as the control leader, is amid a gateway's restore report.
+func (n *Node) IsRepeatingRevocations() bool {
+	last := n.lastRepeatedRevocation.Load()
+	return last != nil && time.Since(*last) < maxRevocationInterval
 }
 
 // supersededError names a group whose local log is of a history that a restore has replaced.

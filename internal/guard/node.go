@@ -91,6 +91,8 @@ type Node struct {
 	// correctedChanges counts the control changes whose reservations this replica corrected.
 	correctedChanges atomic.Uint64
 	contractCounters contractCounters
+	// lastRepeatedRevocation is the time of the last change in which a restore report revoked something.
+	lastRepeatedRevocation atomic.Pointer[time.Time]
 
 	// ctx outlasts the handover at shutdown. Its cause is the error that stopped the process.
 	ctx        context.Context

@@ -95,6 +95,9 @@ func (s *server) acknowledgeRestore(ctx context.Context, r *request) (any, error
 	if err := r.decodeBody(&body); err != nil {
 		return nil, err
 	}
+	if s.node.IsRepeatingRevocations() {
+		return nil, newRetryError("a gateway is still repeating the revocations that the restore has lost")
+	}
 	_, after, err := s.executeCommand(ctx, r, func(current *catalog.Catalog, change *catalog.Change) error {
 		if body.Force || !control.MayHaveLostMoves(current) {
 			return control.AcknowledgeRestore(current, change)

@@ -16,6 +16,10 @@ const MaxRevocationLead = time.Hour
 // maxResumeSpread is how long after the control group a shard may resume as part of the same restore.
 const maxResumeSpread = time.Minute
 
+// lateReportPeriod is how long after an acknowledged restore's resumption a gateway's report may revoke admin tokens
+// and certificates, which could stop the cluster. API keys have no such limit, since a gateway sees their secrets.
+const lateReportPeriod = time.Hour
+
 // StartEpoch logs that a group has resumed from copied data in epoch. For the control group itself it
 // must be the first change after the resumption.
 func StartEpoch(group uint32, epoch protocol.ClusterEpoch) Command {
@@ -99,14 +103,13 @@ func findFirstKeyTime(current *catalog.Catalog, shard protocol.ShardID) protocol
 }
 
 // ApplyRestoreReport repeats the revocations that a restore has lost, and suspends the keys if the report shows that
-// moved data were old. It accepts only a report of the lost period, and none after the acknowledgement, so a gateway
-// has no such power otherwise. No report ends a suspension: a gateway cannot know that it saw the last revocation.
+// moved data were old. It accepts only a report of the lost period, and only for credentials from before the restore.
+// No report ends a suspension: a gateway cannot know that it saw the last revocation.
 // The caller repeats the command while it revokes anything, since one change may not hold all.
 func ApplyRestoreReport(report *catalog.RestoreReport) Command {
 	return func(current *catalog.Catalog, change *catalog.Change) error {
 		restore := current.Restore
-		if restore.LostAfter == 0 || restore.Loss == catalog.LossAcknowledged ||
-			report.CatalogTime < restore.LostAfter || report.CatalogTime >= restore.ResumedAt {
+		if restore.LostAfter == 0 || report.CatalogTime < restore.LostAfter || report.CatalogTime >= restore.ResumedAt {
 			return nil
 		}
 		if restore.Loss == catalog.NoLossKnown {
@@ -124,10 +127,16 @@ func ApplyRestoreReport(report *catalog.RestoreReport) Command {
 		for _, hash := range report.RevokedKeys {
 			isRevoked[hash] = true
 		}
+		isAcknowledged := restore.Loss == catalog.LossAcknowledged
+		isOnlyForAPIKeys := isAcknowledged && change.Time.Sub(restore.ResumedAt) > lateReportPeriod
 		revokeKeys(current, change, 0, func(key *catalog.Key) bool {
-			return key.ID <= restore.Suspension.LastKeyID && isRevoked[key.Hash]
+			// The acknowledgement has cleared LastKeyID.
+			precedesRestore := key.ID <= restore.Suspension.LastKeyID || isAcknowledged && key.Created < restore.ResumedAt
+			return precedesRestore && isRevoked[key.Hash] && (key.Tenant != 0 || !isOnlyForAPIKeys)
 		})
-		change.Revocations = listLostRevocations(current, report.Revocations)
+		if !isOnlyForAPIKeys {
+			change.Revocations = listLostRevocations(current, report.Revocations)
+		}
 		return nil
 	}
 }

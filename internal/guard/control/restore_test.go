@@ -48,13 +48,45 @@ func TestGatewayRevokesOnlyKeysOfALostPeriod(t *testing.T) {
 		execute(backup, control.StartEpoch(protocol.ControlGroup, movedEpoch+1)),
 		control.AcknowledgeRestore,
 	)
-	require.Equal(t, backup.Keys.ToSlice(), report(acknowledged, 150).Keys.ToSlice())
+	for _, catalogTime := range []protocol.Time{backupTime - 1, resumeTime} {
+		require.Equal(t, backup.Keys.ToSlice(), report(acknowledged, catalogTime).Keys.ToSlice())
+	}
 	shardRestore := execute(acknowledged, control.StartEpoch(protocol.ShardID(0).Group(), movedEpoch+3)).Restore
 	require.Equal(
 		t,
 		catalog.Restore{Epoch: movedEpoch + 3, ResumedAt: resumeTime, Loss: catalog.LossUnacknowledged},
 		shardRestore,
 	)
+}
+
+func TestReportAfterTheAcknowledgementRepeatsRevocations(t *testing.T) {
+	const backupTime, resumeTime, declaredEpoch = protocol.Time(100), protocol.Time(200), 3
+	hashes := []catalog.SecretHash{{1}, {2}, {3}}
+	for delay, expected := range map[time.Duration][]bool{
+		time.Second:   {true, true, false},
+		2 * time.Hour: {false, true, false},
+	} {
+		current := new(catalog.Catalog).Apply(&catalog.Change{Time: backupTime, Keys: []catalog.Key{
+			{ID: 1, Hash: hashes[0], Created: backupTime}, {ID: 2, Tenant: 1, Hash: hashes[1], Created: backupTime},
+		}})
+		execute := func(now protocol.Time, command control.Command) {
+			var err error
+			current, err = control.Preview(current, now, command)
+			require.NoError(t, err)
+		}
+		execute(resumeTime, control.StartEpoch(protocol.ControlGroup, declaredEpoch))
+		execute(resumeTime, control.RecoverToken(hashes[2]))
+		execute(resumeTime, control.AcknowledgeRestore)
+		acknowledged := current.Restore
+		execute(resumeTime.Add(delay), control.ApplyRestoreReport(&catalog.RestoreReport{
+			CatalogTime: 150, RevokedKeys: hashes, Revocations: protocol.Revocations{{Name: "stolen", IssuedUntil: 150}},
+		}))
+		for index, key := range current.Keys.ToSlice() {
+			require.Equal(t, expected[index], key.Revoked, "key %d after %s", index, delay)
+		}
+		require.Equal(t, delay < time.Hour, current.Revocations.Covers("stolen", 150))
+		require.Equal(t, acknowledged, current.Restore)
+	}
 }
 
 func TestRestoreSuspendsKeysUntilTheAcknowledgement(t *testing.T) {
