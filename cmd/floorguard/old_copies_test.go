@@ -107,6 +107,26 @@ func TestCopiedDevClusterResumesOnlyIfDeclaredMoved(t *testing.T) {
 	}
 }
 
+func TestGuardsThatShareAWatermarkDirectoryResumeAfterAKill(t *testing.T) {
+	t.Parallel()
+	c, key := startDeployedCluster(t)
+	c.terminateGuards()
+	directory := t.TempDir()
+	for _, numbers := range [][]int{{1, 2, 3}, {3, 2, 1}} {
+		for _, number := range numbers {
+			c.startGuard(number, "--watermark-dir", directory)
+		}
+		c.waitForStatus(isHealthy)
+		c.waitForGateways(key)
+		for _, number := range numbers {
+			process := c.processes[fmt.Sprint("guard-", number)]
+			require.NoError(t, process.command.Process.Kill())
+			require.Error(t, process.wait())
+			require.NotContains(t, process.readOutput(), "rolled back")
+		}
+	}
+}
+
 func TestGuardRefusesToRunWithoutWatermarks(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()

@@ -3,19 +3,26 @@ package guard
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
+	"github.com/floorguard/floorguard/internal/base/atomicfile"
 	"github.com/floorguard/floorguard/internal/base/statedirectory"
 )
 
+// watermarkOwnerFileName is the file that names the guard whose watermarks are directly in --watermark-dir.
+const watermarkOwnerFileName = "owner"
+
 // prepareWatermarkDirectory returns the configured or the default directory, once it exists and is writable.
 func prepareWatermarkDirectory(config *Config, genesis uint64) (directory string, err error) {
+	owner := fmt.Sprintf("%016x-%s", genesis, config.Name)
 	if directory = config.WatermarkDirectory; directory == "" {
 		directory, err = statedirectory.Find("watermarks")
-		directory = filepath.Join(directory, fmt.Sprintf("%016x-%s", genesis, config.Name))
+		directory = filepath.Join(directory, owner)
 	}
 	if err == nil {
 		err = os.MkdirAll(directory, 0o700)
@@ -34,5 +41,36 @@ func prepareWatermarkDirectory(config *Config, genesis uint64) (directory string
 		err = fmt.Errorf("the watermarks in %s would be rolled back with --data-dir %s: set --watermark-dir to a "+
 			"directory outside it", directory, config.DataDirectory)
 	}
-	return directory, errors.Join(dataError, watermarkError, err)
+	if err = errors.Join(dataError, watermarkError, err); err != nil || config.WatermarkDirectory == "" {
+		return directory, err
+	}
+	if directory, err = claimWatermarkDirectory(directory, owner); err != nil {
+		return "", fmt.Errorf("--watermark-dir: %w", err)
+	}
+	return directory, nil
+}
+
+// claimWatermarkDirectory returns a directory that no other guard uses. The first guard gets directory itself, where
+// earlier releases wrote, and each other one the subdirectory with the name owner.
+func claimWatermarkDirectory(directory, owner string) (string, error) {
+	subdirectory, ownerPath := filepath.Join(directory, owner), filepath.Join(directory, watermarkOwnerFileName)
+	if _, err := os.Stat(subdirectory); !errors.Is(err, fs.ErrNotExist) {
+		return subdirectory, err
+	}
+	file, err := os.OpenFile(ownerPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err == nil {
+		_, err = file.WriteString(owner)
+		if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+			return "", errors.Join(err, os.Remove(ownerPath))
+		}
+	} else if !errors.Is(err, fs.ErrExist) {
+		return "", err
+	}
+	// A file that another guard is still writing also differs from owner.
+	recordedOwner, err := os.ReadFile(ownerPath)
+	result := directory
+	if err == nil && string(recordedOwner) != owner {
+		result, err = subdirectory, os.MkdirAll(subdirectory, 0o700)
+	}
+	return result, errors.Join(err, atomicfile.SyncDirectory(vfs.Default, directory))
 }

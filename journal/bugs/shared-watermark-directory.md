@@ -1,0 +1,9 @@
+# Guards that shared a `--watermark-dir` took themselves for rolled back
+
+- **Found by** an independent tester (a model) of the operator's tools, as a lead from a trial of power loss.
+- **Symptom.** Three guards had the same `--watermark-dir`. After a kill of all, their replicas reported `rolled back`, and the cluster was not healthy within 60 s.
+- **Cause.** Only the default directory had the cluster's and the guard's name. In an explicit one, all guards wrote `GROUP.watermark`, and another replica's ID in it counts as a replaced disk.
+- **Fix.** The first guard creates the file `owner` with its cluster and name, and keeps the directory. Each other guard uses a subdirectory.
+- **Options.** A subdirectory for every guard would hide the existing watermarks at the upgrade and at a rollback. Refusing a shared directory would stop a guard in the rolling upgrade, and a replacement with a new name on the same volume.
+- **Cost.** One small file. In a directory that is already shared, guards of 0.4.0 overwrite the first upgraded guard's watermarks until they are upgraded too.
+- **Test.** `TestGuardsThatShareAWatermarkDirectoryResumeAfterAKill`.
