@@ -16,4 +16,4 @@ Under light load, a certificate's connections to three guards and four workers h
 
 **Cost.** 1,116 lines added and 121 deleted, with tests and generated code. Nothing for a request; a binary search for a handshake, and a second
 decoding of a limited worker's heartbeats. A change sends the whole list on every guard's connection, so it has at most 4,096 names.
-The commands and a starting node cannot know that a guard is revoked. An unconnected certificate from a clock that is ahead of the revoking machine's escapes for that difference.
+A command [asks the other guards](bugs/commands-trust-revoked-guard.md) whether one is revoked; a starting node learns it from the first other guard. An unconnected certificate from a clock that is ahead of the revoking machine's escapes for that difference.

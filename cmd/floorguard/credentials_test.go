@@ -74,11 +74,30 @@ func TestRevocationCoversAnUnconnectedCertificateFromAFastClock(t *testing.T) {
 
 func TestCommandsRefuseARevokedGuard(t *testing.T) {
 	t.Parallel()
+	c := startDevWithRevokedGuard(t)
+	for _, command := range []string{"status", "usage"} {
+		require.Eventually(t, func() bool { // A command does not wait long for a busy guard's answer.
+			_, err := c.runCommand(command, "--admin-urls", c.file.FindNode("guard-3").AdminURL)
+			return err != nil && strings.Contains(err.Error(), `certificate "guard-3" is revoked`)
+		}, waitTimeout, pollInterval, "the revoked guard got the admin token")
+	}
+	c.requireSuccess("key", "list")
+	c.requireSuccess("usage")
+}
+
+func startDevWithRevokedGuard(t *testing.T) *testCluster {
+	c := startDev(t, t.TempDir(), "--gateways", "1", "--workers", "1")
+	c.waitForStatus(isHealthy)
+	c.requireSuccess("cert", "revoke", "--name", "guard-3")
+	return c
+}
+
+func TestCommandsRefuseARevokedGuardWithoutAnotherGuard(t *testing.T) {
+	t.Parallel()
 	knownbug.ExpectFailure(t, "the revoked guard got the admin token", func(t *testing.T) {
-		c := startDev(t, t.TempDir(), "--gateways", "1", "--workers", "1")
-		c.waitForStatus(isHealthy)
-		c.requireSuccess("cert", "revoke", "--name", "guard-3")
-		_, err := c.runCommand("status", "--admin-urls", c.file.FindNode("guard-3").AdminURL)
+		c := startDevWithRevokedGuard(t)
+		_, err := runCommand(t, "status", "--admin-urls", c.file.FindNode("guard-3").AdminURL,
+			"--ca-file", c.file.CAFile, "--token", c.file.AdminToken)
 		require.Error(t, err, "the revoked guard got the admin token")
 	})
 }

@@ -82,6 +82,7 @@ func (f *clusterFlags) loadFile() (*clusterfile.File, error) {
 		}
 	}
 	if len(f.adminURLs) > 0 {
+		file.UnselectedAdminURLs = file.ListKnownAdminURLs()
 		file.Nodes = nil
 	}
 	for _, url := range f.adminURLs {

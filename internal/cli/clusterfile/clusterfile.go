@@ -34,6 +34,8 @@ type File struct {
 	CAFile string `json:"ca_file"`
 	// OperatorCredentials is a directory that replaces the default of GetOperatorCredentials.
 	OperatorCredentials string `json:"-"`
+	// UnselectedAdminURLs are those of the guards that --admin-urls has replaced. They get no token.
+	UnselectedAdminURLs []string `json:"-"`
 	// APIKeys maps each tenant of a development cluster to one of its keys.
 	APIKeys map[string]string `json:"api_keys,omitempty"`
 	Nodes   []Node            `json:"nodes"`
@@ -103,6 +105,14 @@ func (f *File) Write(path string) error {
 // 'cert issue' writes that of OperatorName.
 func (f *File) GetOperatorCredentials() string {
 	return cmp.Or(f.OperatorCredentials, filepath.Join(filepath.Dir(f.CAFile), "..", OperatorName, "credentials"))
+}
+
+// ListKnownAdminURLs returns the admin URLs of the guards in Nodes, and UnselectedAdminURLs.
+func (f *File) ListKnownAdminURLs() (urls []string) {
+	for _, node := range f.ListNodes(pki.RoleGuard) {
+		urls = append(urls, node.AdminURL)
+	}
+	return append(urls, f.UnselectedAdminURLs...)
 }
 
 // FindNode returns the node with the given name, or nil.

@@ -2,17 +2,14 @@ package admin
 
 import (
 	"bytes"
-	"cmp"
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strconv"
 	"time"
-
-	"github.com/floorguard/floorguard/internal/net/pki"
 )
 
 const (
@@ -40,12 +37,11 @@ type caller struct {
 	forwarded bool
 }
 
-// newCaller takes the revocations of the guard that forwards the requests, or nil for a client.
-func newCaller(tlsConfig *tls.Config, revocations *pki.RevocationList) caller {
-	return caller{forwarded: revocations != nil, httpClient: &http.Client{
+func newCaller(dialTLS func(context.Context, string, string) (net.Conn, error), forwarded bool) caller {
+	return caller{forwarded: forwarded, httpClient: &http.Client{
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		Transport: &http.Transport{
-			DialTLSContext:  pki.NewTLSDialer(tlsConfig, cmp.Or(revocations, new(pki.RevocationList)), connectTimeout),
+			DialTLSContext:  dialTLS,
 			IdleConnTimeout: idleTimeout,
 		},
 	}}

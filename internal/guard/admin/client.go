@@ -40,6 +40,7 @@ type Client struct {
 	caller
 	// anonymous presents no operator certificate.
 	anonymous caller
+	verifier  *pki.GuardVerifier
 	urls      []string
 	token     string
 	// preferred is the index of the URL to try first.
@@ -52,12 +53,14 @@ func NewClientFromFile(file *clusterfile.File) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the cluster's CA certificate: %w", err)
 	}
-	client := &Client{caller: newCaller(tlsConfig, nil), anonymous: newCaller(tlsConfig, nil), token: file.AdminToken}
+	verifier := pki.NewGuardVerifier(tlsConfig, file.ListKnownAdminURLs(), connectTimeout)
+	anonymous := newCaller(verifier.NewDialer(tlsConfig), false)
+	client := &Client{caller: anonymous, anonymous: anonymous, verifier: verifier, token: file.AdminToken}
 	// Only a status without a majority needs the certificate, and a guard's refusal then names it.
 	if credentials, err := pki.Load(file.GetOperatorCredentials()); err == nil {
 		operatorConfig := tlsConfig.Clone()
 		operatorConfig.GetClientCertificate = credentials.GetClientConfig(pki.RoleGuard).GetClientCertificate
-		client.caller = newCaller(operatorConfig, nil)
+		client.caller = newCaller(verifier.NewDialer(operatorConfig), false)
 	}
 	for _, node := range file.ListNodes(pki.RoleGuard) {
 		if parsed, err := url.Parse(node.AdminURL); err != nil || parsed.Scheme != "https" || parsed.Host == "" {
@@ -75,6 +78,7 @@ func NewClientFromFile(file *clusterfile.File) (*Client, error) {
 func (c *Client) Close() {
 	c.httpClient.CloseIdleConnections()
 	c.anonymous.httpClient.CloseIdleConnections()
+	c.verifier.Close()
 }
 
 // isPermanent reports whether repeating the request cannot change its result.

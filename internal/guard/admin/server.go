@@ -69,11 +69,12 @@ func Serve(ctx context.Context, address string, credentials *pki.Credentials, no
 	if err != nil {
 		return fmt.Errorf("admin API: %w", err)
 	}
+	dialPeer := pki.NewTLSDialer(credentials.GetClientConfig(pki.RoleGuard), &credentials.Revocations, connectTimeout)
 	s := &server{
 		node:          node,
 		contracts:     audit.NewTimelineCache(node.GetDataDirectory()),
 		credentials:   credentials,
-		peers:         newCaller(credentials.GetClientConfig(pki.RoleGuard), &credentials.Revocations),
+		peers:         newCaller(dialPeer, true),
 		fullStatus:    newSharedStatus(),
 		summaryStatus: newSharedStatus(),
 		history:       &historyRecorder{shards: map[protocol.ShardID]*shardRecord{}},
@@ -124,6 +125,7 @@ func (s *server) buildRoutes() http.Handler {
 	}
 	mux := http.NewServeMux()
 	dashboard.Register(mux)
+	mux.HandleFunc("GET "+pki.RevocationQueryPath, s.credentials.Revocations.ServeQuery)
 	for pattern, handle := range routes {
 		mux.Handle(pattern, s.requireToken(func(writer http.ResponseWriter, r *request) {
 			result, err := runHandler(writer, r, handle)

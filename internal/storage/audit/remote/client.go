@@ -60,7 +60,7 @@ func NewConfig(file *clusterfile.File) (Config, error) {
 	}
 	config := Config{Token: file.AdminToken, Client: &http.Client{
 		Transport: &http.Transport{
-			DialTLSContext:      pki.NewTLSDialer(tlsConfig, new(pki.RevocationList), connectTimeout),
+			DialTLSContext:      pki.NewGuardVerifier(tlsConfig, file.ListKnownAdminURLs(), connectTimeout).NewDialer(tlsConfig),
 			MaxIdleConnsPerHost: 16,
 			IdleConnTimeout:     10 * time.Second,
 		},
