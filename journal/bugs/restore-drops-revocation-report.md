@@ -8,5 +8,9 @@
 - **Cost.** During an unacknowledged restore, a gateway's certificate can revoke other certificates, as it could keys and tokens.
 - **Test.** `TestGatewayRepeatsEveryRevocationThatARestoreHasLost`.
 - **Open.** Without a surviving gateway, nothing knows the lost revocations. Suspending certificates like keys would disconnect the guards themselves.
-  `--moved` is the operator's statement that copies are current. Refusing the flag once it is unneeded would keep it out of manifests, but stop a guard that restarts just after the move. Neither was built.
   `TestOldCopyDeclaredMovedRevivesNoKey` is expected to fail.
+  - **No fix keeps `--moved`.** Copy all directories after a shutdown. In one history the originals never run again. In another they run, revoke a key and are destroyed. Guards that start from the copies on new machines have the same files and messages in both,
+    so they revive the key in the second, or treat the first as a restore. Only the flag separates the histories, and in the second it is false. On the same machines the watermarks already overrule it.
+  - **Built and undone** (`experiments/moved-as-restored.patch`): `--moved` on a copy declares a restore. The cluster of a correct move then did not serve within 60 s (`TestCopiedDevClusterResumesOnlyIfDeclaredMoved`), nor that of the marked test.
+    Every migration would suspend all keys and tokens, and leave its bills without `final`.
+  - Refusing the flag once it is unneeded would keep it out of manifests, but stop a guard that restarts just after the move. It was not built.
