@@ -243,3 +243,5 @@ func (g *gateway) queryUsage(ctx context.Context) ([]protocol.Usage, error) {
 }
 
 func (*gateway) ConfirmClient(*lifecycle.Request) bool { return true }
+
+func (*gateway) MayResetBeDelayed(*lifecycle.Request) bool { return false }

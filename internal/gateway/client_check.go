@@ -43,6 +43,12 @@ func (g *gateway) ConfirmClient(request *lifecycle.Request) bool {
 	return false
 }
 
+// MayResetBeDelayed implements lifecycle.Output.
+func (*gateway) MayResetBeDelayed(request *lifecycle.Request) bool {
+	x := request.Attachment.(*exchange)
+	return x.conn != nil && x.conn.MayResetBeDelayed()
+}
+
 // sendGeneratedID answers an admitted asynchronous request that has no Idempotency-Key.
 func (g *gateway) sendGeneratedID(x *exchange) {
 	x.DeferDispatch()

@@ -27,6 +27,7 @@ type Exchange interface {
 	SetInFloor(isInFloor bool)
 	GetUnsentBytes() int
 	ConfirmClient() bool
+	MayResetBeDelayed() bool
 	MarkOutput()
 	IsMarkedOutputLost() bool
 	TrackWrite() *WriteTracker

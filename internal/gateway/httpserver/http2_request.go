@@ -66,8 +66,8 @@ type stream struct {
 	// isAnswered says that the whole response was sent before the input ended.
 	isAnswered bool
 	mark       outputMark
-	// confirmedInputEnd is socket.markInput at the first ConfirmClient, or 0.
-	confirmedInputEnd int64
+	// confirmation is the state of ConfirmClient.
+	confirmation confirmation
 }
 
 // newStream checks what RFC 9113 requires of a request beyond the framer's checks.

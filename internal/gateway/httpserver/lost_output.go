@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -19,6 +20,9 @@ const (
 	resetPollInterval = 5 * time.Millisecond
 	// maxBackloggedResetDelay bounds the unbilled output of a client whose own frames delay its RST_STREAM.
 	maxBackloggedResetDelay = 100 * time.Millisecond
+	// maxClientQueueBytes is the most that a client's kernel holds behind a closed window: Linux's default tcp_wmem.
+	// It bounds ConfirmClient's wait on a connection that a flood keeps full.
+	maxClientQueueBytes = 4 << 20
 )
 
 // ConfirmClient reports whether the input that had arrived by the exchange's first call holds no disconnect. After
@@ -28,13 +32,36 @@ func (c *Conn) ConfirmClient() bool {
 	return !hasLeft
 }
 
+// confirmation is the input of an HTTP/2 connection that precedes the confirmation of one stream's client.
+type confirmation struct {
+	// inputEnd is the latest result of socket.markInput, or 0. maxInputEnd is the first plus maxClientQueueBytes.
+	inputEnd, maxInputEnd int64
+	// isFinal says that inputEnd has reached maxInputEnd, or that no input waited in the client's kernel.
+	isFinal bool
+}
+
+// ConfirmClient also waits for the input that a closed receive window has kept in the client's kernel.
 func (s *stream) ConfirmClient() bool {
 	s.conn.mutex.Lock()
 	defer s.conn.mutex.Unlock()
-	if s.confirmedInputEnd == 0 {
-		s.confirmedInputEnd = s.conn.socket.markInput()
+	c := &s.confirmation
+	if c.inputEnd == 0 || !c.isFinal && s.conn.handledBytes >= c.inputEnd {
+		mayBeClosed := s.conn.socket.mayWindowBeClosed()
+		c.inputEnd = s.conn.socket.markInput()
+		c.maxInputEnd = cmp.Or(c.maxInputEnd, c.inputEnd+maxClientQueueBytes)
+		c.isFinal = !mayBeClosed || c.inputEnd >= c.maxInputEnd
 	}
-	return !s.isClosed && s.conn.handledBytes >= s.confirmedInputEnd && s.conn.ConfirmClient()
+	return !s.isClosed && s.conn.handledBytes >= c.inputEnd && s.conn.ConfirmClient()
+}
+
+// MayResetBeDelayed reports whether IsMarkedOutputLost could miss a client that has already left, so that billed output
+// needs ConfirmClient first. It is false for HTTP/1.1, where no other request's input precedes a disconnect.
+func (*Conn) MayResetBeDelayed() bool { return false }
+
+func (s *stream) MayResetBeDelayed() bool {
+	s.conn.mutex.Lock()
+	defer s.conn.mutex.Unlock()
+	return s.confirmation.inputEnd != 0 || s.conn.socket.mayWindowBeClosed()
 }
 
 // MarkOutput marks the start of the output that follows.

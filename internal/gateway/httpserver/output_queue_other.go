@@ -10,3 +10,6 @@ func (*socket) getUnreadBytes() int { return 0 }
 
 // isDisconnected returns false: only Linux reports that state.
 func (*socket) isDisconnected() bool { return false }
+
+// mayWindowBeClosed returns false: only Linux reports the use of the receive buffer.
+func (*socket) mayWindowBeClosed() bool { return false }

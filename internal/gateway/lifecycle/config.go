@@ -78,6 +78,8 @@ type Output interface {
 	GetMaxChunkBytes(*Request) int
 	// ConfirmClient reports whether all the client's input from before the first call has been read, without a disconnect.
 	ConfirmClient(*Request) bool
+	// MayResetBeDelayed reports whether a disconnect could be read too late to retract a stream's content.
+	MayResetBeDelayed(*Request) bool
 	// Deliver passes the next part of a stream, or of a completed response that is longer than
 	// protocol.OutputBlockBytes. Request.Delivery does not yet count it.
 	Deliver(*Request, []byte)

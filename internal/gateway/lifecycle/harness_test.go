@@ -75,6 +75,7 @@ type harness struct {
 	ackMessageCount int
 	isClientFull    bool
 	hasUnreadInput  bool
+	isWindowClosed  bool
 	// handleWorkerFrame, unless nil, takes the frames to workers instead of the fields above.
 	handleWorkerFrame func(protocol.Frame, codec.Codable)
 }
@@ -449,3 +450,5 @@ func (h *harness) Finish(request *Request) {
 }
 
 func (h *harness) ConfirmClient(*Request) bool { return !h.hasUnreadInput }
+
+func (h *harness) MayResetBeDelayed(*Request) bool { return h.isWindowClosed }

@@ -167,6 +167,9 @@ func (g *gateway) ConfirmClient(request *lifecycle.Request) bool {
 	return !request.Attachment.(*attempt).isDisconnected
 }
 
+// MayResetBeDelayed implements lifecycle.Output.
+func (*gateway) MayResetBeDelayed(*lifecycle.Request) bool { return false }
+
 // GetMaxChunkBytes implements lifecycle.Output.
 func (g *gateway) GetMaxChunkBytes(*lifecycle.Request) int { return 0 }
 
