@@ -20,9 +20,9 @@ It ran once in plaintext, once with TLS and twice over HTTP/2 on the unchanged p
 
 ## New leads
 
-The black-box check ran once with 35% of 3 cores taken, beside a compilation. Besides P7, it failed two rules, which were not traced:
+The black-box check ran once with 35% of 3 cores taken, beside a compilation. Besides P7, it failed two rules:
 
-- 3 of 1,627 tickets ended over 5 s after a loss. The two that it printed never started, and failed with `gateway_lost` about 8.7 s after their gateway's kill; a worker's pause began 2.5 s after that kill.
+- 3 of 1,627 tickets ended over 5 s after a loss. The two that it printed never started, and failed with `gateway_lost` about 8.7 s after their gateway's kill; a worker's pause began 2.5 s after that kill. That was [an error of the checker](bugs/resolution-rule-blamed-other-faults.md).
 - 5 of 741 retries got 429 `overloaded` instead of their tickets. That may be the known issue of a full queue of key lookups.
 
 `TestFloodAboveAFloorMissesNoFloorOnASlowShard` failed P1 in 2 of 2 runs on these 3 cores. The build from before this work missed 12 floors in each of two runs of its scenario there, at a peak steal of 22 and 6%.

@@ -27,8 +27,8 @@ type Result struct {
 
 // ticket joins the audit records of one admission.
 type ticket struct {
-	admit, outcome       *AuditRecord
-	assignments, credits []*AuditRecord
+	admit, outcome                      *AuditRecord
+	assignments, unassignments, credits []*AuditRecord
 }
 
 // history joins everything known about one tenant's request ID.
@@ -229,6 +229,10 @@ func (c *checker) indexRecord() {
 		case "assign":
 			if t != nil {
 				t.assignments = append(t.assignments, r)
+			}
+		case "unassign":
+			if t != nil {
+				t.unassignments = append(t.unassignments, r)
 			}
 		case "credit":
 			if t != nil {

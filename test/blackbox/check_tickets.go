@@ -240,13 +240,15 @@ func (c *checker) checkResolution(t *ticket, h *history) {
 			continue
 		}
 		start := slices.MaxFunc([]time.Time{f.effective, t.admit.Time}, time.Time.Compare)
-		isWorkerLost := slices.ContainsFunc(
-			t.assignments,
-			func(r *AuditRecord) bool { return slices.Contains(f.nodes, r.Worker) && r.Time.Before(f.undo) },
-		)
+		isWorkerLost := slices.ContainsFunc(t.assignments, func(r *AuditRecord) bool {
+			// A worker that resumes within the bound has not died, so a ticket that has left it may stay queued.
+			isRequeued := f.kind == "pause" && f.undo.Before(start.Add(resolutionBound)) &&
+				t.isUnassignedBefore(r, start.Add(resolutionBound))
+			return slices.Contains(f.nodes, r.Worker) && r.Time.Before(f.undo) && !isRequeued
+		})
 		isGatewayLost := slices.ContainsFunc(h.attempts, func(a *Attempt) bool {
 			return slices.Contains(f.nodes, a.Gateway) && a.Sent.Before(f.effective) &&
-				(a.Kind == kindNew || a.Kind == kindRetry)
+				(a.Kind == kindNew || a.Kind == kindRetry) && c.mayHoldTicket(a, t)
 		})
 		// A retry that has the ticket on another gateway when the bound ends has taken it over.
 		// That gateway's faults then count.
@@ -281,6 +283,20 @@ func (c *checker) checkResolution(t *ticket, h *history) {
 			c.describeTime(start),
 		)
 	}
+}
+
+// isUnassignedBefore reports whether assignment was undone before limit.
+func (t *ticket) isUnassignedBefore(assignment *AuditRecord, limit time.Time) bool {
+	index := slices.Index(t.assignments, assignment)
+	return index < len(t.unassignments) && t.unassignments[index].Time.Before(limit)
+}
+
+// mayHoldTicket is false for an attempt of t's request ID that got another ticket, or ended before t's attempt arrived.
+func (c *checker) mayHoldTicket(a *Attempt, t *ticket) bool {
+	if a.Ticket != "" {
+		return a.Ticket == t.admit.ID
+	}
+	return t.admit.ArrivalTime.Sub(a.Finished) <= c.Plan.Tolerance
 }
 
 // checkSummary compares the bills and the report with the audit log, whose records the other rules have verified.

@@ -38,6 +38,40 @@ func TestResolutionOnAResumedWorker(t *testing.T) {
 	}
 }
 
+// The fault starts at 0 ms, and the ticket ends at 6200 ms without an execution.
+func TestResolutionCountsOnlyTheTicketsOwnGatewayAndWorker(t *testing.T) {
+	getTime := func(offsetMs int64) time.Time { return time.UnixMilli(1_000_000 + offsetMs) }
+	for name, testCase := range map[string]struct {
+		kind, node, attemptTicket        string
+		undoMs, unassignedMs, finishedMs int64
+		expectedViolationCount           int
+	}{
+		"requeued from a resumed worker":  {"pause", "spare-1", "", 2000, 2010, 0, 0},
+		"requeued after resolutionBound":  {"pause", "spare-1", "", 2000, 6000, 0, 1},
+		"requeued from a stopped worker":  {"pause", "spare-1", "", 6000, 100, 0, 1},
+		"requeued from a killed worker":   {"kill", "spare-1", "", 2000, 100, 0, 1},
+		"attempt with the ticket":         {"kill", "gateway-1", "0-2", 2000, 100, -3000, 1},
+		"attempt without an answer":       {"kill", "gateway-1", "", 2000, 100, 0, 1},
+		"attempt with an earlier ticket":  {"kill", "gateway-1", "0-1", 2000, 100, 0, 0},
+		"attempt that ended much earlier": {"kill", "gateway-1", "", 2000, 100, -3000, 0},
+	} {
+		c := &checker{
+			Record: &Record{Plan: Plan{Tolerance: 500 * time.Millisecond}},
+			Result: Result{Rules: map[string]*Rule{}, Counts: map[string]int{}},
+			faults: faultList{{kind: testCase.kind, nodes: []string{testCase.node},
+				begin: getTime(0), effective: getTime(0), undo: getTime(testCase.undoMs)}},
+		}
+		c.checkResolution(&ticket{
+			admit:         &AuditRecord{ID: "0-2", Time: getTime(-100), ArrivalTime: getTime(-100)},
+			assignments:   []*AuditRecord{{Time: getTime(0), Worker: "spare-1"}},
+			unassignments: []*AuditRecord{{Time: getTime(testCase.unassignedMs), Worker: "spare-1"}},
+			outcome:       &AuditRecord{Time: getTime(6200)},
+		}, &history{attempts: []*Attempt{{Kind: kindNew, Gateway: "gateway-1", Ticket: testCase.attemptTicket,
+			Sent: getTime(-4000), Finished: getTime(testCase.finishedMs)}}})
+		assert.Len(t, c.GetViolatedRules(), testCase.expectedViolationCount, name)
+	}
+}
+
 func TestLookupShowsACreditOnlyFromItsTime(t *testing.T) {
 	c, creditTime := &checker{Record: &Record{Plan: Plan{Tolerance: time.Second}}}, time.Unix(1000, 0)
 	credited := &ticket{outcome: &AuditRecord{Billed: true}, credits: []*AuditRecord{{Time: creditTime}}}
