@@ -39,6 +39,16 @@ func TestWholeStreamIsNotDeliveredToAClientThatHadLeft(t *testing.T) {
 	require.Equal(t, onlyTicket, h.takeItems().Undelivered)
 }
 
+func TestFirstContentWaitsForTheClientOnlyBehindAClosedWindow(t *testing.T) {
+	for _, isWindowClosed := range []bool{false, true} {
+		h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
+		request.Attempt.Stream, request.SharesConnection = true, true
+		h.hasUnreadInput, h.isWindowClosed = true, isWindowClosed
+		h.pushChunk(h.startRunning(request), 0, []byte("event"), true)
+		require.Equal(t, !isWindowClosed, request.Delivery.HasDeliveredContent)
+	}
+}
+
 func TestNoContentIsReportedForAClientThatHadLeft(t *testing.T) {
 	h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
 	request.Attempt.Stream, h.hasUnreadInput = true, true
