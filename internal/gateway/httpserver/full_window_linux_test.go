@@ -13,10 +13,10 @@ import (
 	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
-// isConfirmedBeforeReset reports whether a client is confirmed whose RST_STREAM follows frameCount frames of
-// frameBytes. They exceed the server's receive buffer, so the RST_STREAM waits on the client's side.
-func isConfirmedBeforeReset(t *testing.T, frameCount, frameBytes int) (isConfirmed bool) {
-	const receiveBufferBytes = 64 << 10
+// isConfirmedBeforeReset reports whether a client is confirmed whose RST_STREAM follows byteCount bytes of
+// data. They exceed the server's receive buffer, so the RST_STREAM waits on the client's side.
+func isConfirmedBeforeReset(t *testing.T, byteCount int) (isConfirmed bool) {
+	const frameBytes = 64
 	f, exchanges := startTrackingServer(t)
 	c := f.connectHTTP2()
 	closedStreamID := c.lastStreamID
@@ -24,12 +24,12 @@ func isConfirmedBeforeReset(t *testing.T, frameCount, frameBytes int) (isConfirm
 	exchange := <-exchanges
 	socket := &exchange.(*stream).conn.socket
 	socket.controlDescriptor(func(descriptor int) {
-		require.NoError(t, unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, receiveBufferBytes))
+		require.NoError(t, unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, 64<<10))
 	})
 	require.False(t, exchange.MayResetBeDelayed())
 	var frames bytes.Buffer
 	framer := http2.NewFramer(&frames, nil)
-	for range frameCount {
+	for range byteCount / frameBytes {
 		require.NoError(t, framer.WriteData(closedStreamID, false, make([]byte, frameBytes)))
 	}
 	require.NoError(t, framer.WriteRSTStream(streamID, http2.ErrCodeCancel))
@@ -47,8 +47,7 @@ func isConfirmedBeforeReset(t *testing.T, frameCount, frameBytes int) (isConfirm
 			order := &socket.arrivals.order
 			order.mutex.Lock()
 			defer order.mutex.Unlock()
-			unreadBytes := socket.getUnreadBytes()
-			return order.readBytes+int64(unreadBytes) >= inputEnd || unreadBytes > receiveBufferBytes/2
+			return order.readBytes+int64(socket.getUnreadBytes()) >= inputEnd || socket.mayWindowBeClosed()
 		})
 		isConfirmed = isConfirmed || exchange.ConfirmClient()
 	}
@@ -63,17 +62,17 @@ func isConfirmedBeforeReset(t *testing.T, frameCount, frameBytes int) (isConfirm
 }
 
 func TestClientWhoseResetWaitsBehindAFullWindowIsNotConfirmed(t *testing.T) {
-	require.False(t, isConfirmedBeforeReset(t, 16*maxFramesPerRound, 64))
+	require.False(t, isConfirmedBeforeReset(t, 256<<10))
 }
 
 // Otherwise a flood would withhold every response of its connection.
 func TestClientIsConfirmedOnAConnectionThatStaysFull(t *testing.T) {
-	require.True(t, isConfirmedBeforeReset(t, (maxClientQueueBytes+1<<20)/64, 64))
+	require.True(t, isConfirmedBeforeReset(t, maxClientQueueBytes+1<<20))
 }
 
 func TestClientWhoseResetWaitsBehindOverFourMebibytesIsNotConfirmed(t *testing.T) {
 	const reason = "a client that had reset its stream was confirmed"
 	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		require.False(t, isConfirmedBeforeReset(t, (maxClientQueueBytes+1<<20)/64, 64), reason)
+		require.False(t, isConfirmedBeforeReset(t, maxClientQueueBytes+1<<20), reason)
 	})
 }
