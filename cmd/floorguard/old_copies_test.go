@@ -125,6 +125,8 @@ func TestGuardsThatShareAWatermarkDirectoryResumeAfterAKill(t *testing.T) {
 			require.NotContains(t, process.readOutput(), "rolled back")
 		}
 	}
+	// Without guards, a graceful stop would wait to report the last request.
+	require.NoError(t, c.processes["worker-1"].command.Process.Kill())
 }
 
 func TestGuardRefusesToRunWithoutWatermarks(t *testing.T) {
