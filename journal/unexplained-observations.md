@@ -11,7 +11,7 @@ It ran once in plaintext, once with TLS and twice over HTTP/2 on the unchanged p
 | A collapsed run failed P6 | **Unknown for that run. A collapse does break P6:** [a reset behind a full window](bugs/reset-behind-a-full-window-is-billed.md) | 971 and 456 wrong bills over HTTP/2; none over HTTP/1.1. `corvane.yaml` uses HTTP/1.1 and keys, so this was not its cause. The wrong credit that was inferred for it did not recur in 1,172 credits |
 | One violation of P8 in a collapsed, void TLS run | **Reproduced without a learner's fault, so it shows nothing about P8** | A collapsed TLS run had a healthy learner throughout. With a hang written into its record for the last 5 s, the checker reported one violation: a p50 of 1,997 ms against 969. The rule compares seconds, and a backlog grows. P8's verdict is `void` in such a run |
 | `guard_unavailable` after 1.1 to 1.3 s as outages ended | **Not reproduced in an outage; unknown.** A gateway without CPU time does answer late | With the new rule, none of 1,827 such answers in `majority-lost.yaml` and `gateways-cut-off.yaml` was late. With half of each core taken, the two had 4 late decisions. A gateway with a tenth of its time had 14,518, beyond the generators' lag. The original runs had saturated cores |
-| Missed floors in a zone's loss with 4 to 8 cells | **Unknown.** The symptom also occurs on one clock, so [the clocks' offset](bugs/clock-offset-gives-false-missed-floors.md) is not the only possible cause | `experiments/zone-returns.yaml` missed 11, 1 and 3 floors in three of six losses, in a valid run. All were `guard_unavailable` from healthy gateways within 1.1 s of the zone's *return*, when 11 processes start on the 3 cores. In the first, three shards changed their leaders. Lack of CPU time is likely, but was not shown; separate machines would not share it. A run at five times that rate saturated the cores, and was void |
+| Missed floors in a zone's loss with 4 to 8 cells | **Unknown.** The symptom also occurs on one clock, so [the clocks' offset](bugs/clock-offset-gives-false-missed-floors.md) is not the only possible cause | `test/faults/testdata/zone-returns.yaml` missed 11, 1 and 3 floors in three of six losses, in a valid run. All were `guard_unavailable` from healthy gateways within 1.1 s of the zone's *return*, when 11 processes start on the 3 cores. In the first, three shards changed their leaders. [The cores were saturated](bugs/returning-zone-on-saturated-cores.md); separate machines would not share it. A run at five times that rate saturated the cores, and was void |
 | A false shortfall in stress seed 2985 | **Unknown** | That seed now passes, since the simulated traffic has changed. [Its kind](bugs/guard-faults-expire-healthy-workers.md) is a known issue |
 | A stall of 1.2 s on four shards; 3 missed floors with busy guards; 11 to 12% shed in phases with faults | **Unknown; not run again** | The first two had 93% busy cores or busy guards, where late and missed floors are known issues. The third breaks no promise |
 | A worker whose link drops large packets stays live | Reproduced earlier; the README's known issues have what remains | Not run again |

@@ -71,6 +71,19 @@ func TestSixHundredFortyGatewaysKeepEveryPromise(t *testing.T) {
 	knownbug.ExpectIntermittentFailure(t, "on 32 idle cores", assertNoPromiseFails("scenarios/shards/tenfold-nodes.yaml"))
 }
 
+func TestReturningZoneMissesNoFloorOnSaturatedCores(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "in 2 of 3 runs on 3 cores", func(t *testing.T) {
+		runBench(t, filepath.Join("testdata", "zone-returns.yaml")).assertOnlyThesePromisesMayFail("P7")
+	})
+}
+
+func TestLeaderPausesDelayNoRequestWithSteal(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "in 2 of 3 runs on 3 cores, with CAP_SYS_NICE", func(t *testing.T) {
+		executeBench(t, filepath.Join("..", "..", "scenarios", "faults", "leader-pauses.yaml"),
+			"go", "run", "../../benchmarks/cpusteal", "--share", "0.25", "--max-slice", "60ms").assertNoFailedPromise()
+	})
+}
+
 func TestSlowdownOfWorkersDelaysNoRequest(t *testing.T) {
 	knownbug.ExpectIntermittentFailure(t, "in 1 of 30 runs", assertNoPromiseFails("scenarios/latency/slow-workers.yaml"))
 }
