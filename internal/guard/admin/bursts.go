@@ -22,15 +22,13 @@ func (l burstLoad) getExcess() int64 { return l.dueCount - l.endCount }
 // zero value if none has one.
 func findWorstBurstLoad(model catalog.Model, plan *catalog.Plan) (worst burstLoad) {
 	contracts := make([]*catalog.Contract, 0, len(plan.Contracts))
-	var floorSum uint64
 	for index := range plan.Contracts {
 		if contract := &plan.Contracts[index]; contract.Model == model.ID {
 			contracts = append(contracts, contract)
-			floorSum += model.EstimateRPS(contract.GetFloor())
 		}
 	}
 	slices.SortFunc(contracts, func(a, b *catalog.Contract) int { return cmp.Compare(a.Deadline, b.Deadline) })
-	capacity := catalog.BurstCapacity{SlotCount: model.LiveSlots, RPS: max(model.LiveCapacityRPS, floorSum)}
+	capacity := catalog.BurstCapacity{SlotCount: model.LiveSlots, RPS: model.LiveCapacityRPS}
 	var dueCount, dueRPS, previousWait float64
 	for _, contract := range contracts {
 		wait := capacity.GetMaxWaitSeconds(contract.Deadline)

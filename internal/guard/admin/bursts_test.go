@@ -54,3 +54,30 @@ func TestApplyRefusesBurstsThatNoScheduleCanServe(t *testing.T) {
 		"a change that lowers an excess")
 	require.Error(t, applyContracts("short", 1, short))
 }
+
+func TestApplyAcceptsLowerFloorsThatEndAShortfall(t *testing.T) {
+	empty := new(catalog.Catalog).Apply(&catalog.Change{
+		Settings: []catalog.Settings{catalog.DefaultSettings},
+		Shards:   []catalog.Shard{{}},
+		Models:   []catalog.Model{{ID: 1, Name: "sim", LiveCapacityRPS: 800, LiveSlots: 64}},
+	})
+	state, err := previewFloors(t, empty, 150)
+	require.NoError(t, err)
+	state.Models[0].LiveSlots, state.Models[0].LiveCapacityRPS = 32, 400
+	_, err = previewFloors(t, state, 75)
+	require.NoError(t, err)
+}
+
+// previewFloors applies four contracts of floorRPS with the default burst.
+func previewFloors(t *testing.T, state *catalog.Catalog, floorRPS uint32) (*catalog.Catalog, error) {
+	var body ApplyRequest
+	for index := range 4 {
+		body.Tenants = append(body.Tenants, config.Tenant{
+			Name:      fmt.Sprint("tenant", index),
+			Contracts: []config.Contract{{Model: "sim", FloorRPS: floorRPS, DeadlineMS: 300}},
+		})
+	}
+	command, err := buildApplyCommand(body, nil)
+	require.NoError(t, err)
+	return control.Preview(state, protocol.Time(1_800_000_000*1e6), command)
+}
