@@ -19,7 +19,9 @@ type pendingStore struct {
 	// preparedURL is url once the marker is written, and problem the error of the last attempt until then.
 	preparedURL, problem string
 	needsSecondHeartbeat bool
-	cancel               context.CancelFunc // nil without a url
+	// isUnusableDirectory says that the store is a directory, and that an attempt has failed.
+	isUnusableDirectory bool
+	cancel              context.CancelFunc // nil without a url
 	// vote is that of the latest leases. voteChanges has a signal after each change of it.
 	vote        resultstore.Vote
 	voteChanges chan struct{}
@@ -90,6 +92,7 @@ func (a *agent) setPendingStoreLocked(leases *protocol.Leases) {
 				if ctx.Err() != nil {
 					return
 				}
+				pending.isUnusableDirectory = pending.isUnusableDirectory || err != nil && store.IsDirectory()
 				if pending.problem = formatProblem(err); err == nil {
 					pending.preparedURL, pending.needsSecondHeartbeat = url, true
 					host.RequestHeartbeat()

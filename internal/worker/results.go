@@ -130,7 +130,9 @@ func (a *agent) openLocalStore() error {
 func (a *agent) applyStoreSettingsLocked(now protocol.Time, leases *protocol.Leases) {
 	// Only a shared store is as durable as the pending one, so without one the completions wait for that.
 	location := cmp.Or(leases.ResultStore, leases.PendingResultStore)
-	if location == "" && a.stores.local != nil {
+	// A directory that most workers cannot use stays pending until an operator acts, so none waits for that.
+	isUnusable := leases.ResultStore == "" && location == a.stores.pending.url && a.stores.pending.isUnusableDirectory
+	if (location == "" || isUnusable) && a.stores.local != nil {
 		location = localLocation
 	}
 	if stores := &a.stores; location != a.host.GetResultStore() {

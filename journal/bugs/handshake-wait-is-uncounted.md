@@ -9,3 +9,6 @@
 - **Cost:** One system call for each handshake. A client that gives a new connection to a newer request than the one that it dialed for can have that one counted as late: the gateway cannot tell, and errs in the tenant's favour.
   Asynchronous requests, whose time ends in the log, do not count the wait.
 - **Test:** `TestRequestsTimeIncludesTheWaitOfItsHandshake`, `TestCountsListAResponseThatItsHandshakeMadeLate`.
+
+An independent tester (a model) of the change measured the error. With Go's pool and three pauses, complete rows had 194 and 204 late requests against the client's 174 and 180, and with a larger pool 432 against 466.
+Over HTTP/2 they had 154 against 23, since every early stream was charged; only the first is now. The rest is open, because no request says when its client began to wait (`TestEachHTTP2RequestThatWaitedForAHandshakeCountsThatWait`).

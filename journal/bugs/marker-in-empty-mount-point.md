@@ -14,5 +14,7 @@
 - **Cause:** The exception for a pending store applied to every worker. No single worker can tell a new directory from an empty mount point.
 - **Fix:** Each process writes a vote into the directory, and creates the marker only if it sees recent votes of most workers. A directory that has the marker needs none. In four runs the unmounted worker wrote no marker, and `status --check` failed.
 - **Not chosen:** an ID in the marker, which the catalog would have to keep and each write to read.
-- **Cost:** A new directory that half of the workers or fewer can write stays pending; without a former shared store, asynchronous completions wait meanwhile. A cluster whose only workers all lack the mount still initializes the mount point.
+- **Cost:** A new directory that half of the workers or fewer can write stays pending.
+- **A regression of that,** found by an independent tester (a model) of the change: coming from `data-dir`, one worker of two without the mount made all 40 asynchronous requests time out. Workers now keep using `--data-dir` once an attempt on a pending directory has failed (`TestUnusablePendingDirectoryLeavesTheDataDirectoryInUse`).
+- **Open:** If most workers lack the mount, they initialize the mount point. They see exactly what workers with a new, empty share see, so only a marker that the operator creates could tell them, which 0.4.0's procedure lacks (`TestLoneWorkerWritesNoMarkerToAnEmptyMountPoint`).
 - **Test:** `TestOnlyTheDirectoryOfMostWorkersGetsAMarker`.

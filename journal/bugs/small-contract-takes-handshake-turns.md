@@ -10,3 +10,16 @@
 - **Remains:** A client that shares a contract's address spends that contract's handshakes. With a floor of 200 and an RSA certificate, that still sheds all best-effort work.
   A handshake does not show whose it is. Judging the address by its first requests would protect best-effort tenants at the contract's expense, so it was not built.
 - **Test:** `TestSmallFloorPaysForFewPreferredHandshakesFromAllItsAddresses`, `TestAddressOfManyContractsHasThePreferredHandshakesOfAll`.
+
+## Regressions of the first version, and of the eviction
+
+An independent tester (a model) of the change found four, each with clients that dial for every request during another's flood. After the fixes below, each script had no failed or late request (one run each).
+
+| What happened | Cause | Fix |
+|---|---|---|
+| 150 to 164 of a token floor's 800 requests failed | Its `max_concurrency` was taken for a rate, and the excess had no priority | The excess has a class of its own, between the preferred and the normal one, which sheds nothing |
+| A tenant's `flex` dials from another address made 73 to 78 of 400 fail | Any request made its address spend the budget | Only an in-floor request does |
+| 42 to 48 of 100 failed if the address had no open connection, against 12 before the eviction | An address was forgotten with its last connection | Up to 4,096 are kept for 10 minutes |
+| A floor of 1 still filled `--max-connections` | The eviction spared its addresses | It spares no excess |
+
+So the cost above is now a smaller share for the excess. Tests: `TestHandshakesBeyondTheBudgetStillPrecedeThoseOfOtherClients`, `TestOnlyAnInFloorRequestMakesItsSourcePreferredAndRetained`.

@@ -73,3 +73,11 @@ func TestUnfetchedResultOutlastsAShortRequestIDRetention(t *testing.T) {
 	time.Sleep(retention + 4*time.Second)
 	c.requireResult("async", 1)
 }
+
+func TestUnusablePendingDirectoryLeavesTheDataDirectoryInUse(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 5)
+	c.setResultStore("file://" + filepath.Join(t.TempDir(), "absent"))
+	c.submitAsync(newEmbeddings(assured, "pending", 1))
+	c.requireResult("pending", 1)
+}

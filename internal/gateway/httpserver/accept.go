@@ -138,5 +138,5 @@ func (s *Server) removeConn(conn *Conn) {
 	delete(s.connections, conn)
 	s.connectionCount.Add(-1)
 	conn.socket.account.Load().connectionCount.Add(-1)
-	s.sources.removeConnection(conn.source, conn.isReserved)
+	s.sources.removeConnection(conn.source, conn.isReserved, s.getElapsed())
 }

@@ -85,8 +85,8 @@ type Conn struct {
 	isPipelined  bool
 	// isTemporary says that the server was above its soft limit when it accepted the connection.
 	isTemporary bool
-	// recordedAccount is the last one that recordAccount has added to source.
-	recordedAccount atomic.Pointer[Account]
+	// handshakePriority is the eventloop.Priority of the TLS handshake.
+	handshakePriority atomic.Int32
 	// handshakeStart and handshakeEnd bound the TLS handshake and its waits, since Server.start.
 	handshakeStart, handshakeEnd time.Duration
 
@@ -106,6 +106,8 @@ type Conn struct {
 	isInFloor, isReserved bool
 	hasFloor              bool // its account has one
 	isRemoved             bool // from the server's counts
+	// recordedAccount is the last one that recordAccountLocked has added to source.
+	recordedAccount *Account
 	// writeTracker is that of the open exchange, or nil. The responses of unflushedTrackers end in output.
 	writeTracker      *WriteTracker
 	unflushedTrackers []*WriteTracker

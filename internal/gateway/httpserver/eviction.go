@@ -36,8 +36,7 @@ func (s *Server) evictConnections(isForHeavySource bool) {
 			continue
 		}
 		// The handshake of a contract's client may be the only connection that is not waiting for its turn.
-		if s.TLS != nil && phase == phaseAccepted && conn.source.reservedCount.Load() > 0 &&
-			s.getElapsed()-since < minHeavyEvictionAge {
+		if phase == phaseAccepted && s.getElapsed()-since < minHeavyEvictionAge && conn.isContractsHandshake() {
 			continue
 		}
 		account, group := conn.socket.account.Load(), byAccount

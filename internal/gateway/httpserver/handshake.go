@@ -23,6 +23,7 @@ func (c *Conn) startHandshake(secure *tls.Conn) {
 	c.server.handshakeCount.Add(1)
 	c.handshakeStart = time.Since(c.server.start)
 	priority, key := c.chooseHandshakeQueue()
+	c.handshakePriority.Store(int32(priority))
 	element := c.server.addWaitingHandshake(c)
 	c.socket.awaitsClientHello = true
 	c.socket.StartHandshake(c.server.Loop.NewTask(priority, key), func() error {
@@ -36,7 +37,11 @@ func (c *Conn) startHandshake(secure *tls.Conn) {
 			return
 		}
 		c.handshakeEnd = time.Since(c.server.start)
-		c.socket.SetPriority(priority)
+		if priority == eventloop.PriorityExcess {
+			c.socket.SetPriority(eventloop.PriorityNormal)
+		} else {
+			c.socket.SetPriority(priority)
+		}
 		c.park()
 	})
 }
@@ -54,8 +59,8 @@ func (s *Server) removeWaitingHandshake(element *list.Element) {
 	s.waitingHandshakes.Remove(element)
 }
 
-// evictWaitingHandshake closes the oldest connection that has waited minHandshakeEvictionAge for its first turn, from a
-// source without reserved connections, and reports whether there was one. The kernel's accept queue has no priorities,
+// evictWaitingHandshake closes the oldest connection that has waited minHandshakeEvictionAge for its first turn, unless it
+// is a contract's, and reports whether there was one. The kernel's accept queue has no priorities,
 // so only this lets a contract's dial pass a flood from many addresses. The client has sent no request yet.
 func (s *Server) evictWaitingHandshake() bool {
 	conn := s.takeEvictableHandshake()
@@ -75,21 +80,29 @@ func (s *Server) takeEvictableHandshake() *Conn {
 			break
 		}
 		s.waitingHandshakes.Remove(oldest)
-		if conn.source.reservedCount.Load() == 0 {
+		if !conn.isContractsHandshake() {
 			return conn
 		}
 	}
 	return nil
 }
 
+// isContractsHandshake includes the handshakes that began before their source's first in-floor request.
+func (c *Conn) isContractsHandshake() bool {
+	return c.server.TLS != nil && c.handshakePriority.Load() != int32(eventloop.PriorityExcess) &&
+		!c.source.accounts.isEmpty()
+}
+
 // MeasureHandshakeWait returns how long the server made the connection's ClientHello wait, if the current request,
-// whose header has waited for headAge, arrived as that handshake ended. Only ServeHead may call it.
+// whose header has waited for headAge, is the first and arrived as that handshake ended. Only ServeHead may call it.
 func (c *Conn) MeasureHandshakeWait(headAge time.Duration) time.Duration {
 	if c.socket.clientHelloWait == 0 || c.requestCount > 1 ||
 		time.Since(c.server.start)-headAge > c.handshakeEnd+maxFirstRequestGap {
 		return 0
 	}
-	return c.socket.clientHelloWait
+	wait := c.socket.clientHelloWait
+	c.socket.clientHelloWait = 0 // Later HTTP/2 requests may not have waited at all.
+	return wait
 }
 
 // GetHandshakeDelay returns how long the preferred handshakes wait for a processor.
@@ -97,13 +110,13 @@ func (s *Server) GetHandshakeDelay() time.Duration {
 	return s.Loop.GetTaskDelay(eventloop.PriorityPreferred)
 }
 
-// chooseHandshakeQueue prefers a source with reserved connections even if it is heavy, as a delay makes it, as far as
-// the floors of its accounts need. An account's addresses share one turn.
+// chooseHandshakeQueue prefers a source of in-floor requests even if it is heavy, as a delay makes it. An account's
+// addresses share one turn. Its handshakes beyond what its floors need get a smaller share, and shed no request.
 func (c *Conn) chooseHandshakeQueue() (priority eventloop.Priority, key any) {
-	if c.source.reservedCount.Load() > 0 {
-		if account := c.source.accounts.chargeHandshake(c.handshakeStart); account != nil {
-			return eventloop.PriorityPreferred, account
-		}
+	if account, isPaid := c.source.accounts.chargeHandshake(c.handshakeStart); isPaid {
+		return eventloop.PriorityPreferred, account
+	} else if account != nil {
+		return eventloop.PriorityExcess, account
 	}
 	if c.source.isHeavy.Load() {
 		return eventloop.PriorityLow, c.source

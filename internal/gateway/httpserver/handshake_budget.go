@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"cmp"
 	"sync"
 	"time"
 )
@@ -15,7 +16,7 @@ const (
 	maxBudgetSearchCount = 8
 )
 
-// sourceAccounts has the accounts with floors that have sent requests from one source. Their floors pay for its
+// sourceAccounts has the accounts that have sent in-floor requests from one source. Their floors pay for its
 // preferred handshakes, so that a small contract's flood does not get the priority of in-floor requests.
 type sourceAccounts struct {
 	mutex   sync.Mutex // protects the fields below
@@ -25,12 +26,12 @@ type sourceAccounts struct {
 	index int
 }
 
-// recordAccount takes the account of each request.
-func (c *Conn) recordAccount(account *Account) {
-	if account == nil || account == c.recordedAccount.Load() || account.FloorRPS.Load() == 0 {
+// recordAccountLocked takes the account of each in-floor request.
+func (c *Conn) recordAccountLocked(account *Account) {
+	if account == c.recordedAccount || account.FloorRPS.Load() == 0 {
 		return
 	}
-	c.recordedAccount.Store(account)
+	c.recordedAccount = account
 	accounts := &c.source.accounts
 	accounts.mutex.Lock()
 	defer accounts.mutex.Unlock()
@@ -42,8 +43,15 @@ func (c *Conn) recordAccount(account *Account) {
 	}
 }
 
-// chargeHandshake returns the account that pays for a preferred handshake at now, since Server.start, or nil.
-func (a *sourceAccounts) chargeHandshake(now time.Duration) *Account {
+func (a *sourceAccounts) isEmpty() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return len(a.ordered) == 0
+}
+
+// chargeHandshake returns the account of a handshake at now, since Server.start, or nil if none has a floor, and
+// whether its floors have paid for it.
+func (a *sourceAccounts) chargeHandshake(now time.Duration) (owner *Account, isPaid bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for range min(len(a.ordered), maxBudgetSearchCount) {
@@ -51,10 +59,11 @@ func (a *sourceAccounts) chargeHandshake(now time.Duration) *Account {
 		if floorRPS := account.FloorRPS.Load(); floorRPS > 0 {
 			cost := time.Second / time.Duration(max(handshakesPerFloorRequest*floorRPS, minHandshakeRate))
 			if _, isReserved := account.handshakes.reserve(now, cost, handshakeBurstTime); isReserved {
-				return account
+				return account, true
 			}
+			owner = cmp.Or(owner, account)
 		}
 		a.index = (a.index + 1) % len(a.ordered)
 	}
-	return nil
+	return owner, false
 }

@@ -17,15 +17,16 @@ import (
 func TestRequestsTimeIncludesTheWaitOfItsHandshake(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // There is then one turn at a time.
 	const turnTime = 500 * time.Millisecond
-	type handshakeWaits struct{ prompt, later time.Duration }
+	type handshakeWaits struct{ later, prompt, repeated time.Duration }
 	waits := make(chan handshakeWaits, 2)
 	f := startTLSServer(t, 8, func(s *Server) {
 		s.Handler = &ageHandler{onBody: func(exchange Exchange) {
 			conn := exchange.GetConn()
 			sinceHandshake := time.Since(s.start) - conn.handshakeEnd
 			waits <- handshakeWaits{
-				prompt: conn.MeasureHandshakeWait(sinceHandshake + time.Minute),
-				later:  conn.MeasureHandshakeWait(sinceHandshake - 2*maxFirstRequestGap),
+				later:    conn.MeasureHandshakeWait(sinceHandshake - 2*maxFirstRequestGap),
+				prompt:   conn.MeasureHandshakeWait(sinceHandshake + time.Minute),
+				repeated: conn.MeasureHandshakeWait(sinceHandshake + time.Minute),
 			}
 			conn.WriteResponse(http.StatusOK, nil, nil)
 			conn.Flush()
@@ -45,6 +46,7 @@ func TestRequestsTimeIncludesTheWaitOfItsHandshake(t *testing.T) {
 	first := <-waits
 	require.Greater(t, first.prompt, turnTime*3/4)
 	require.Zero(t, first.later, "a request on a connection that was opened in advance has not waited")
+	require.Zero(t, first.repeated, "another request on an HTTP/2 connection may not have waited")
 	client.send(formatPost("/", "", "a"))
 	client.requireResponse(http.StatusOK, "")
 	require.Zero(t, <-waits, "only the first request has waited")
@@ -58,6 +60,7 @@ func TestWaitingHandshakesLeaveAConnectionForAContractsDial(t *testing.T) {
 	account.ReservedConnections.Store(2)
 	account.FloorRPS.Store(1)
 	open.SetAccount(account)
+	open.SetInFloor(true)
 
 	running := f.Loop.NewTask(eventloop.PriorityNormal, nil)
 	running.BeginTurn()

@@ -226,7 +226,6 @@ func (s *stream) SetAccount(account *Account) {
 		return
 	}
 	h := s.conn
-	h.recordAccount(account)
 	h.mutex.Lock()
 	s.account = account
 	h.mutex.Unlock()
@@ -246,6 +245,7 @@ func (s *stream) SetInFloor(isInFloor bool) {
 	defer h.mutex.Unlock()
 	if isInFloor {
 		h.lastInFloor = now
+		h.recordAccountLocked(s.account)
 	}
 	if isInFloor != h.isInFloor && (isInFloor || now-h.lastInFloor > inFloorRetention) {
 		h.isInFloor = isInFloor

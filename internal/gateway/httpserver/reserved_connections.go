@@ -23,10 +23,7 @@ type Account struct {
 
 // SetAccount charges the connection and its unread output to account, or to the anonymous
 // account if that is nil. Call it once from ServeHead.
-func (c *Conn) SetAccount(account *Account) {
-	c.recordAccount(account)
-	c.chargeConnection(cmp.Or(account, &c.server.anonymous))
-}
+func (c *Conn) SetAccount(account *Account) { c.chargeConnection(cmp.Or(account, &c.server.anonymous)) }
 
 func (c *Conn) chargeConnection(account *Account) {
 	c.mutex.Lock()
@@ -55,6 +52,9 @@ func (c *Conn) setHasFloorLocked(hasFloor bool) {
 func (c *Conn) SetInFloor(isInFloor bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if isInFloor {
+		c.recordAccountLocked(c.socket.account.Load())
+	}
 	c.isInFloor = isInFloor
 	c.updateReservedCountLocked()
 }

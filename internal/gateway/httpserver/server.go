@@ -110,7 +110,7 @@ type Server struct {
 func (s *Server) Serve(listener net.Listener) {
 	s.mutex.Lock()
 	s.connections, s.start = make(map[*Conn]struct{}), time.Now()
-	s.sources = sourceTable{all: make(map[sourceKey]*source), heavy: make(map[sourceKey]*source)}
+	s.sources = newSourceTable()
 	s.mutex.Unlock()
 	if s.TLS != nil {
 		s.TLS.NextProtos = []string{"h2", "http/1.1", "http/1.0"}
@@ -196,7 +196,8 @@ func (s *Server) sweep(sinceStart time.Duration) {
 		timeouts[phaseIdle], timeouts[phaseAccepted] = sweepInterval, sweepInterval
 	}
 	s.mutex.Lock()
-	s.sources.releaseLightSources(s.getHeavyThreshold())
+	s.sources.releaseLightSources(s.getHeavyThreshold(), now)
+	s.sources.expireRetainedSources(now)
 	s.mutex.Unlock()
 	for _, conn := range s.listConnections() {
 		if h := conn.http2.Load(); h != nil {

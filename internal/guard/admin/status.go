@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/guard/control"
@@ -197,7 +198,8 @@ func appendStoreProblem(problems []string, current *catalog.Catalog, controlRepo
 		return problems
 	}
 	effect := "so their asynchronous requests do not complete"
-	if current.GetPendingResultStore() != "" && current.GetActiveResultStore() != catalog.LocalResultStore {
+	if pending := current.GetPendingResultStore(); strings.HasPrefix(pending, "file:") ||
+		pending != "" && current.GetActiveResultStore() != catalog.LocalResultStore {
 		effect = fmt.Sprintf("so the former result_store %s stays in use", current.GetActiveResultStore())
 	}
 	return append(problems, fmt.Sprintf("workers cannot write to the result store, %s (workers: %d); %s",

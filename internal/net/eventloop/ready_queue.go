@@ -24,6 +24,8 @@ const (
 	PriorityLow
 	// PriorityUpload is for the tasks of large bodies that may have a deadline. No handshake shares their rotation.
 	PriorityUpload
+	// PriorityExcess is for the tasks of a preferred client beyond its share.
+	PriorityExcess
 	priorityCount
 )
 
@@ -40,7 +42,7 @@ const (
 // backlogDivisors reduce the shares of a round that leaves PriorityPreferred sockets waiting. With equal shares, a
 // flood would take half of the loop. With none, it would starve the new connections of preferred clients.
 var backlogDivisors = [priorityCount]int{
-	PriorityBulk: 1, PriorityPreferred: 1, PriorityNormal: 8, PriorityLow: 16, PriorityUpload: 1,
+	PriorityBulk: 1, PriorityPreferred: 1, PriorityNormal: 8, PriorityLow: 16, PriorityUpload: 1, PriorityExcess: 1,
 }
 
 // SetPriority applies from the socket's next event.

@@ -27,6 +27,7 @@ const (
 // taskWeights are the priorities' shares of the tasks' time.
 var taskWeights = [priorityCount]time.Duration{
 	PriorityPeer: 32, PriorityBulk: 2, PriorityPreferred: 16, PriorityNormal: 4, PriorityLow: 1, PriorityUpload: 8,
+	PriorityExcess: 8,
 }
 
 // taskScheduler grants the turns of a loop's tasks.

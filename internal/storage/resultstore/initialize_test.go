@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 func TestOnlyTheDirectoryOfMostWorkersGetsAMarker(t *testing.T) {
@@ -34,4 +36,13 @@ func TestOnlyTheDirectoryOfMostWorkersGetsAMarker(t *testing.T) {
 	entries, err := os.ReadDir(filepath.Join(shared.location.Path, formatDirectory))
 	require.NoError(t, err)
 	require.Len(t, entries, 1, "the votes are removed")
+}
+
+func TestLoneWorkerWritesNoMarkerToAnEmptyMountPoint(t *testing.T) {
+	const reason = "the mount point has a marker"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		mountPoint := New(FormatDirectoryURL(t.TempDir()), "owner")
+		_ = mountPoint.Initialize(t.Context(), Vote{Process: "unmounted", WorkerCount: 1, TotalWorkerCount: 1})
+		require.NoFileExists(t, mountPoint.GetPath(markerKey), reason)
+	})
 }
