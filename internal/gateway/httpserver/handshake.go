@@ -59,9 +59,9 @@ func (s *Server) removeWaitingHandshake(element *list.Element) {
 	s.waitingHandshakes.Remove(element)
 }
 
-// evictWaitingHandshake closes the oldest connection that has waited minHandshakeEvictionAge for its first turn, unless it
-// is a contract's, and reports whether there was one. The kernel's accept queue has no priorities,
-// so only this lets a contract's dial pass a flood from many addresses. The client has sent no request yet.
+// evictWaitingHandshake closes the oldest connection that has waited minHandshakeEvictionAge for its first turn and is
+// not a contract's, and reports whether there was one. The kernel's accept queue has no priorities, so only this lets a
+// contract's dial pass a flood from many addresses. The client has sent no request yet.
 func (s *Server) evictWaitingHandshake() bool {
 	conn := s.takeEvictableHandshake()
 	if conn != nil {
