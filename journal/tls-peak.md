@@ -134,3 +134,17 @@ Not built:
 
 A cheaper check of the client's socket would gain little. With 3,000 loopback sockets and cold caches, a write alone took 10.2 to 10.7 µs; after `TCP_INFO` 11.6 to 12.1, after `ppoll` 10.7 to 11.2, and after one `poll` for 20 sockets 10.5 to 10.6 (two runs).
 So the check costs about 1.5 µs of the 2.6 in the profile, and the write would pay the rest in cache misses. The batch would widen the race with a pause to 20 bills. Neither was adopted.
+
+## After the fixes of deadlines
+
+`benchmarks/peak.sh 8 0`, `cb51ec5f` and `492f5086` alternately on idle guests. The later fixes of handshakes, HTTP/2, budgets and timeouts are not in these runs.
+
+| Case | Build | Passes | Missed floors | On time, worst phase, % | Steal, highest phase, % | Gateway µs |
+|---|---|---|---|---|---|---|
+| Plaintext | Old | 1 of 3 | 0 | 98.98; 99.94; 99.99 | 4; 0; 1 | 59 to 63 |
+| | New | 2 of 3 | 0 | 99.93; 99.998; **85.6** | 0; 5; 2 | 60 to 65 |
+| TLS | Old | 0 of 6 | **572** in one | 97.9; 97.9; 98.8; **83.9**; 98.8; 98.8 | 5; 1; 1; 0; 5; 1 | 65 to 73, and 85 in the collapse |
+| | New | 0 of 6 | **512** in one | 99.4; 99.2; **86.6**; 97.0; 99.0; 99.1 | 0; 1; 4; 8; 10; 2 | 65 to 75, and 85 in the collapse |
+
+**Either build can collapse with TLS without steal.** The new one costs a gateway 1 to 2 µs more. Its plaintext run with 85.6% was late in the phase of the learner's faults; that was not traced, and its record is gone.
+Every TLS run of the new build that did not collapse also broke the checker's new rule `late_decision`, 2,035 to 19,971 times. Those are probably requests that waited for their handshakes.
