@@ -38,7 +38,8 @@ Figures are simulated, on 256 slots with a 25 ms commit, unless they name a real
 - Several turns at once (`TestManyContractsThatTurnToLongRequestsDelayNoOther`).
 
 **Tests:** `TestConformingRequestsThatBecomeLongAreNotPreempted`, `TestConformingRequestWiderThanItsConcurrencyIsNotPreempted`, `TestGrantedBurstIsNoExcess` and `TestTurnToLongRequestsWithASlowCommitDelaysNoContract`.
-The last now checks each contract's 99.9% over the sum of 40 runs, for one turn and for three; the old code fails with three. Its former check, each of 400 runs alone, allowed a contract of 829 requests no late one, and still fails in one run.
+The last now checks each contract's 99.9% over the sum of 40 runs, for one turn and for three; the old code fails with three. Its former check, each of 400 runs alone, allowed a contract of 829 requests no late one, and still fails in one run; it is kept as `TestTurnToLongRequestsDelaysNoContractInAnyRun`, expected to fail.
+The second fix caused two regressions: [wide-requests-delay-contracts.md](wide-requests-delay-contracts.md).
 
 ## Real clusters
 

@@ -114,10 +114,9 @@ func (f *flow) grantBudget(now protocol.Time, job *Job) bool {
 		job.rank, job.isBurst, job.mayPreemptBorrowed = rankProtected, true, job.isTimely
 		return true
 	}
-	if f.countAssuredSlots() == 0 { // The job is wider than the concurrency.
+	if f.countAssuredSlots() == 0 { // The job is wider than the concurrency, and a wait could make it late.
 		job.mayPreemptBorrowed = job.isTimely
-		mayGetBurstSlots := job.Conforming && f.concurrency > 0 && job.slotCount <= p.getMaxBurstSlots()
-		return !mayGetBurstSlots || job.expected <= minRunFraction*f.deadline
+		return true
 	}
 	limit := p.getSpareSlots() - p.usedBurstSlots + max(unused, 0)
 	if f.debt < f.getDebtLimit() {
@@ -161,7 +160,7 @@ func (f *flow) grantBurst(now protocol.Time, job *Job) bool {
 		}
 	}
 	if heldSlots == 0 && f.concurrency > 0 {
-		limit = max(limit, p.getMaxBurstSlots())
+		limit = max(limit, p.getShardPart(p.getMaxBurstSlots()))
 	}
 	job.usesBurstSlots = p.usedBurstSlots+job.slotCount <= limit
 	return job.usesBurstSlots

@@ -65,3 +65,15 @@ func TestSimultaneousBurstsOfUnevenRequestsMeetTheirDeadlines(t *testing.T) {
 		})
 	})
 }
+
+// About 1 of 400 seeds fails, and any change of placement changes which. BenchmarkTurnToLongRequests counts them.
+func TestTurnToLongRequestsDelaysNoContractInAnyRun(t *testing.T) {
+	const firstSeed, seedCount = 100_306, 2000
+	knownbug.ExpectFailure(t, "is not greater than or equal to", func(t *testing.T) {
+		for seed := uint64(firstSeed); seed < firstSeed+seedCount && !t.Failed(); seed++ {
+			s := newScenario(fastCancel, longCommit).addContractThatTurnsToLongRequests()
+			s.seed, s.runTime = seed, 4*time.Second
+			assertLatencyFloor(t, s.run(), contractCount)
+		}
+	})
+}
