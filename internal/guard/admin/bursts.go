@@ -1,9 +1,7 @@
 package admin
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/floorguard/floorguard/internal/guard/control"
@@ -21,20 +19,9 @@ func (l burstLoad) getExcess() int64 { return l.dueCount - l.endCount }
 // findWorstBurstLoad returns the load with the largest excess when all contracts of model burst at once, or the
 // zero value if none has one.
 func findWorstBurstLoad(model catalog.Model, plan *catalog.Plan) (worst burstLoad) {
-	contracts := make([]*catalog.Contract, 0, len(plan.Contracts))
-	for index := range plan.Contracts {
-		if contract := &plan.Contracts[index]; contract.Model == model.ID {
-			contracts = append(contracts, contract)
-		}
-	}
-	slices.SortFunc(contracts, func(a, b *catalog.Contract) int { return cmp.Compare(a.Deadline, b.Deadline) })
 	capacity := catalog.BurstCapacity{SlotCount: model.LiveSlots, RPS: model.LiveCapacityRPS}
-	var dueCount, dueRPS, previousWait float64
-	for _, contract := range contracts {
-		wait := capacity.GetMaxWaitSeconds(contract.Deadline)
-		dueCount += dueRPS*(wait-previousWait) + float64(contract.Burst)
-		dueRPS, previousWait = dueRPS+float64(model.EstimateRPS(contract.GetFloor())), wait
-		load := burstLoad{contract.Deadline, int64(dueCount), capacity.CountTimelyRequests(contract.Deadline)}
+	for deadline, dueCount := range capacity.CountDueRequests(&model, plan.Contracts) {
+		load := burstLoad{deadline, dueCount, capacity.CountTimelyRequests(deadline)}
 		if load.getExcess() > worst.getExcess() {
 			worst = load
 		}

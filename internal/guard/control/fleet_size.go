@@ -83,8 +83,19 @@ func (f *fleet) computeSize(floors catalog.Rates, traffic protocol.Traffic, surv
 		countWorkers(float64(traffic.Slots)/protocol.TrafficScale, f.slotCount))))
 }
 
+// computeSizeForBursts returns the count of workers of the fleet's mean size on which apply accepts the simultaneous
+// bursts of contracts.
+func (f *fleet) computeSizeForBursts(model *catalog.Model, contracts []catalog.Contract) (size uint64) {
+	capacity := catalog.BurstCapacity{SlotCount: f.slotCount, RPS: f.capacity.Requests}
+	for deadline, dueCount := range capacity.CountDueRequests(model, contracts) {
+		timelyCount := max(capacity.CountTimelyRequests(deadline), 1)
+		size = max(size, uint64(math.Ceil(float64(dueCount)*float64(f.workerCount)/float64(timelyCount))))
+	}
+	return size
+}
+
 // ComputeDesiredWorkers returns, for each model, the count of workers that has DeadlineHeadroom over its recent
-// traffic, and over its floors after the loss of a zone if that must be survived.
+// traffic, and over its floors after the loss of a zone if that must be survived. It also serves their bursts.
 func ComputeDesiredWorkers(current *catalog.Catalog) map[protocol.ModelID]uint64 {
 	live, known := make([]fleet, len(current.Models)), make([]fleet, len(current.Models))
 	for worker := range current.Workers.All() {
@@ -94,15 +105,16 @@ func ComputeDesiredWorkers(current *catalog.Catalog) map[protocol.ModelID]uint64
 			known[model].addWorker(worker)
 		}
 	}
-	floorSums := catalog.SumFloors(BuildPeakPlan(current, current.Time.Add(provisioningLead).Window()).Contracts)
+	contracts := BuildPeakPlan(current, current.Time.Add(provisioningLead).Window()).Contracts
+	floorSums, contractsByModel := catalog.SumFloors(contracts), catalog.GroupByModel(contracts)
 	counts := make(map[protocol.ModelID]uint64, len(current.Models))
 	for index, model := range current.Models {
 		sample := &live[index]
 		if sample.workerCount == 0 {
 			sample = &known[index]
 		}
-		counts[model.ID] = sample.computeSize(floorSums[model.ID].Max(model.GetFloorSum()), current.GetTraffic(model.ID),
-			current.Survival)
+		counts[model.ID] = max(sample.computeSizeForBursts(&model, contractsByModel[model.ID]),
+			sample.computeSize(floorSums[model.ID].Max(model.GetFloorSum()), current.GetTraffic(model.ID), current.Survival))
 	}
 	return counts
 }

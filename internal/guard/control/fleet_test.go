@@ -40,6 +40,21 @@ func TestDesiredWorkersFollowFloorsTrafficAndZones(t *testing.T) {
 	require.EqualValues(t, 4, getDesired())
 }
 
+func TestDesiredWorkersServeSimultaneousBursts(t *testing.T) {
+	change := catalog.Change{Models: []catalog.Model{{ID: 1, Name: "sim"}}, PlansVersion: 1, Plans: catalog.Plans{{}}}
+	for id := protocol.TenantID(1); id <= 10; id++ {
+		change.Tenants = append(change.Tenants, catalog.Tenant{ID: id})
+		change.Plans[0].Contracts = append(change.Plans[0].Contracts,
+			catalog.Contract{Tenant: id, Model: 1, FloorRPS: 20, Burst: 14, Deadline: 300 * time.Millisecond})
+	}
+	for id := protocol.WorkerID(1); id <= 8; id++ {
+		change.Workers = append(change.Workers,
+			catalog.Worker{ID: id, ModelID: 1, Registration: protocol.Registration{Slots: 16, CapacityRPS: 200}})
+		require.EqualValues(t, 4, control.ComputeDesiredWorkers(new(catalog.Catalog).Apply(&change))[1],
+			"140 requests are due, and each of the %d workers ends 44 in time", id)
+	}
+}
+
 func TestStopIsGrantedOnlyWhileTheFloorsSurviveIt(t *testing.T) {
 	c := newZonedCluster(t, "a", "a", "b", "b", "c", "c")
 	require.NoError(t, c.setFloors(300))

@@ -1,6 +1,11 @@
 package catalog
 
-import "time"
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"time"
+)
 
 // executionMargin is the multiple of the declared execution time for which the last request of a burst has time.
 const executionMargin = 2
@@ -19,4 +24,27 @@ func (c BurstCapacity) GetMaxWaitSeconds(deadline time.Duration) float64 {
 func (c BurstCapacity) CountTimelyRequests(deadline time.Duration) int64 {
 	const roundingError = 1e-6
 	return int64(float64(c.SlotCount) + float64(c.RPS)*c.GetMaxWaitSeconds(deadline) + roundingError)
+}
+
+// CountDueRequests yields, for each of contracts that belongs to model, its deadline and the count of conforming
+// requests that can be due within it if all of them burst at once.
+func (c BurstCapacity) CountDueRequests(model *Model, contracts []Contract) iter.Seq2[time.Duration, int64] {
+	var sorted []*Contract
+	for index := range contracts {
+		if contract := &contracts[index]; contract.Model == model.ID {
+			sorted = append(sorted, contract)
+		}
+	}
+	slices.SortFunc(sorted, func(a, b *Contract) int { return cmp.Compare(a.Deadline, b.Deadline) })
+	return func(yield func(time.Duration, int64) bool) {
+		var dueCount, dueRPS, previousWait float64
+		for _, contract := range sorted {
+			wait := c.GetMaxWaitSeconds(contract.Deadline)
+			dueCount += dueRPS*(wait-previousWait) + float64(contract.Burst)
+			dueRPS, previousWait = dueRPS+float64(model.EstimateRPS(contract.GetFloor())), wait
+			if !yield(contract.Deadline, int64(dueCount)) {
+				return
+			}
+		}
+	}
 }
