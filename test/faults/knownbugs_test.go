@@ -25,6 +25,11 @@ func TestStarvedGatewayDelaysNoContract(t *testing.T) {
 	knownbug.ExpectIntermittentFailure(t, idleCores, assertNoPromiseFails("test/faults/testdata/starved-gateway.yaml"))
 }
 
+func TestSimultaneousBurstsOnARealClusterMeetTheirDeadlines(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "on a machine with up to 20% steal",
+		assertNoPromiseFails("test/faults/testdata/simultaneous-bursts.yaml"))
+}
+
 func TestGatewayThatIsStarvedForSixSecondsKeepsItsFloors(t *testing.T) {
 	knownbug.ExpectIntermittentFailure(t, "in 1 of 3 runs on 5 cores", func(t *testing.T) {
 		run := runBench(t, filepath.Join("testdata", "starved-gateway.yaml"))

@@ -363,10 +363,10 @@ func buildCatalogWithFloor(floorRPS uint32) *catalog.Catalog {
 }
 
 // checkLargestAcceptedBursts sends, once a second, as many bursts of 10 requests as apply accepts for 64 slots.
-func checkLargestAcceptedBursts(t *testing.T, size sizeFunc) {
+func checkLargestAcceptedBursts(t *testing.T, declaredRPS int, size sizeFunc) {
 	const burst = 10
 	s := newScenario(fastCancel, shortCommit)
-	s.workers = 8
+	s.workers, s.declaredRPS = 8, declaredRPS
 	capacity := catalog.BurstCapacity{SlotCount: uint64(s.workers * s.slots), RPS: uint64(s.getCapacityRPS())}
 	tenantCount := int(capacity.CountTimelyRequests(testDeadline)) / burst
 	s.addTenants(tenantCount, tenantSpec{floorRPS: burst, burstSize: burst, size: size})
@@ -374,7 +374,9 @@ func checkLargestAcceptedBursts(t *testing.T, size sizeFunc) {
 }
 
 func TestSimultaneousBurstsMeetTheirDeadlines(t *testing.T) {
-	checkLargestAcceptedBursts(t, newFixedSize(testSlots*time.Second/testCapacityRPS))
+	for _, declaredRPS := range []int{testCapacityRPS, 75} { // 80 and 107 ms
+		checkLargestAcceptedBursts(t, declaredRPS, newFixedSize(testSlots*time.Second/time.Duration(declaredRPS)))
+	}
 }
 
 // A slow log lets more conforming jobs than one burst be open at once. Rules 2 and 3 each grant some of them.

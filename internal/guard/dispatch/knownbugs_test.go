@@ -57,7 +57,7 @@ func TestRequestsBeyondTheSlotShareDoNotTimeOutBesideIdleSlots(t *testing.T) {
 // The mean is the declared time, and a tenth of the requests need 2.4 times that.
 func TestSimultaneousBurstsOfUnevenRequestsMeetTheirDeadlines(t *testing.T) {
 	knownbug.ExpectFailure(t, "is not greater than or equal to", func(t *testing.T) {
-		checkLargestAcceptedBursts(t, func(random *rand.Rand) (uint32, uint32) {
+		checkLargestAcceptedBursts(t, testCapacityRPS, func(random *rand.Rand) (uint32, uint32) {
 			if random.IntN(10) == 0 {
 				return newFixedSize(190 * time.Millisecond)(random)
 			}
@@ -75,5 +75,12 @@ func TestTurnToLongRequestsDelaysNoContractInAnyRun(t *testing.T) {
 			s.seed, s.runTime = seed, 4*time.Second
 			assertLatencyFloor(t, s.run(), contractCount)
 		}
+	})
+}
+
+// The workers declare 178 ms, so a request that waits for a slot cannot end within 300 ms.
+func TestSimultaneousBurstsOfLongRequestsMeetTheirDeadlines(t *testing.T) {
+	knownbug.ExpectFailure(t, "is not greater than or equal to", func(t *testing.T) {
+		checkLargestAcceptedBursts(t, 45, newFixedSize(170*time.Millisecond))
 	})
 }

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math"
@@ -98,6 +99,7 @@ type scenario struct {
 	gateways                    int
 	workersPerAddress           int
 	slots                       int // of each worker
+	declaredRPS                 int // of each worker; 0 for a rate in proportion to slots
 	cancelDelay                 func(workerIndex int) time.Duration
 	unaryTokenTime, commitDelay time.Duration
 	simulator                   simulator.Config
@@ -135,7 +137,7 @@ func newScenario(cancelDelay, commitDelay time.Duration) *scenario {
 }
 
 func (s *scenario) getCapacityRPS() float64 {
-	return float64(s.workers * s.slots * testCapacityRPS / testSlots)
+	return float64(cmp.Or(s.workers*s.declaredRPS, s.workers*s.slots*testCapacityRPS/testSlots))
 }
 
 // addContracts adds four uneven contracts that sum to fraction of the capacity and offer their floors from start.
@@ -175,7 +177,7 @@ func (s *scenario) buildCatalog() *catalog.Catalog {
 			Name:           getWorkerName(index),
 			Address:        getWorkerName(index / s.workersPerAddress),
 			Slots:          uint32(s.slots),
-			CapacityRPS:    uint32(s.slots * testCapacityRPS / testSlots),
+			CapacityRPS:    uint32(cmp.Or(s.declaredRPS, s.slots*testCapacityRPS/testSlots)),
 			CancelDelay:    s.cancelDelay(index),
 			UnaryTokenTime: s.unaryTokenTime,
 		}
