@@ -135,13 +135,9 @@ func getLastLines(text string, lineCount int) string {
 	return strings.Join(lines[max(len(lines)-lineCount, 0):], "")
 }
 
-// assertNoFailedPromise includes P7 and P8. A host whose stalls void the run can also stall the leader, and so cause
-// the known preemptions of TestStarvedLeaderPreemptsNoConformingRequest. They alone fail no such run.
+// assertNoFailedPromise includes P7 and P8.
 func (r *scenarioRun) assertNoFailedPromise() {
 	for _, promise := range r.Promises {
-		if promise.ID == "P7" && len(r.VoidReasons) > 0 && r.getViolation("cpu_saturated").Count == 0 {
-			continue
-		}
 		assert.NotEqual(r.t, checker.VerdictFail, promise.Verdict, "%s failed: %+v", promise.ID, promise.Violations)
 	}
 }

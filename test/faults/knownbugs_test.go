@@ -48,13 +48,6 @@ func TestFloodMissesNoFloorOnASlowShardWithSteal(t *testing.T) {
 	})
 }
 
-func TestStarvedLeaderPreemptsNoConformingRequest(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "in some runs on 3 cores", func(t *testing.T) {
-		run := runBench(t, filepath.Join("testdata", "contract-flood-long-timeout.yaml"))
-		assert.Zero(t, run.getViolation("conforming_preempted"))
-	})
-}
-
 func TestFloodOnSaturatedCoresDelaysNoContract(t *testing.T) {
 	knownbug.ExpectIntermittentFailure(t, "on 2 cores", assertNoPromiseFails("scenarios/faults/saturated-machine.yaml"))
 }

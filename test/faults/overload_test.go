@@ -32,7 +32,9 @@ func TestFloodAboveAFloorMissesNoFloorOnASlowShard(t *testing.T) {
 }
 
 func TestFloodAboveAFloorBuildsNoBacklogAtASlowLeader(t *testing.T) {
-	runBench(t, filepath.Join("testdata", "contract-flood-long-timeout.yaml")).assertOnlyThesePromisesMayFail("P7")
+	run := runBench(t, filepath.Join("testdata", "contract-flood-long-timeout.yaml"))
+	run.assertOnlyThesePromisesMayFail("P7")
+	assert.Zero(t, run.getViolation("conforming_preempted"))
 }
 
 // The guards' remaining time is less than the floors alone need, so no request can be shed in their favor.

@@ -17,8 +17,9 @@ const (
 // assignedJobs gives slots to jobs and takes them back.
 type assignedJobs struct {
 	inventory *inventory
-	borrowed  minHeap[Job] // the jobs of rankBorrowed, by the end of their Placement.MinRunTime
-	feed      feedBuffer
+	// expiry has the jobs of rankBorrowed and those with isRecentBurst, by when markOverdueJobs changes that.
+	expiry minHeap[Job]
+	feed   feedBuffer
 }
 
 // assignJob gives job its slots on w.
@@ -77,10 +78,13 @@ func (a *assignedJobs) restoreJob(now protocol.Time, job *Job, w *worker) Placem
 func (a *assignedJobs) addJob(now protocol.Time, job *Job, w *worker, minRunEnd protocol.Time) {
 	job.worker, job.isPinned = w, job.pinsSlotsOn(w)
 	job.isFirm = job.isPinned || job.isExclusive || job.rank == rankBorrowed && !w.canPreempt(job)
+	job.isRecentBurst = job.isBurst && !job.usesBurstSlots
 	w.pool.countJob(now, job, 1)
 	job.assignedAtStart = uint32(w.assigned)
 	if job.rank == rankBorrowed {
-		a.borrowed.push(&job.queueNode, job, float64(minRunEnd.Add(toDuration(w.pool.overhead))))
+		a.expiry.push(&job.queueNode, job, float64(minRunEnd.Add(toDuration(w.pool.overhead))))
+	} else if job.isRecentBurst {
+		a.expiry.push(&job.queueNode, job, float64(now.Add(maxOutcomeDelay)))
 	}
 }
 
@@ -97,8 +101,8 @@ func (a *assignedJobs) releaseSlot(now protocol.Time, job *Job, outcome *protoco
 		}
 		w.adjustPromptLimit(job, wait, a.inventory.catalog.Settings.QueueTimeout/promptWaitDivisor)
 	}
-	if job.rank == rankBorrowed {
-		a.borrowed.remove(&job.queueNode)
+	if job.rank == rankBorrowed || job.isRecentBurst {
+		a.expiry.remove(&job.queueNode)
 	}
 	w.pool.countJob(now, job, -1)
 	if job.rank != rankBestEffort {
@@ -109,13 +113,16 @@ func (a *assignedJobs) releaseSlot(now protocol.Time, job *Job, outcome *protoco
 	job.worker = nil
 }
 
-// markOverdueJobs gives rankOverdue to the borrowed jobs that have outlasted their Placement.MinRunTime.
+// markOverdueJobs gives rankOverdue to the borrowed jobs that have outlasted their Placement.MinRunTime,
+// and clears isRecentBurst after maxOutcomeDelay.
 func (a *assignedJobs) markOverdueJobs(now protocol.Time) {
-	for len(a.borrowed) > 0 && a.borrowed[0].key <= float64(now) {
-		job := a.borrowed.getMin()
-		a.borrowed.remove(&job.queueNode)
+	for len(a.expiry) > 0 && a.expiry[0].key <= float64(now) {
+		job := a.expiry.getMin()
+		a.expiry.remove(&job.queueNode)
 		job.worker.pool.countJob(now, job, -1)
-		job.rank = rankOverdue
+		if job.isRecentBurst = false; job.rank == rankBorrowed {
+			job.rank = rankOverdue
+		}
 		job.worker.pool.countJob(now, job, 1)
 	}
 }

@@ -23,7 +23,7 @@ import (
 //  4. Any other job may borrow the spare slots, which are in no contract's concurrency. After maxIdleWait it takes a
 //     slot that nobody else needs, rather than time out beside it.
 //  5. If contracts hold more than their concurrencies and the burst slots, as after a change of the floors, another
-//     contract's protected jobs may preempt the excess.
+//     contract's protected jobs may preempt the excess. A job of rule 3 counts toward it only after maxOutcomeDelay.
 //  6. A contract that holds more than its slot share because its jobs are too long does not take the last slots of
 //     waiting best-effort jobs, unless it states a MaxConcurrency.
 
@@ -35,6 +35,8 @@ const (
 	// tokenIntervalFraction of a contract's time between tokens is the worker's. The rest is for the network.
 	tokenIntervalFraction = 0.9
 	maxIdleWait           = 2 * time.Second
+	// maxOutcomeDelay is how long a job of rule 3 may be open only because the log or the leader is stalled.
+	maxOutcomeDelay = 2 * time.Second
 	// floorDeviations standard deviations of the floors' Poisson arrivals stay free of bursts of unknown length.
 	floorDeviations = 2
 	// shareTolerance is the factor by which a contract's mean job may exceed the nominal one within its slot share.
@@ -168,7 +170,7 @@ func (f *flow) grantBurst(now protocol.Time, job *Job) bool {
 
 // addTransit returns the assigned slots that keep slotCount slots busy.
 func (p *pool) addTransit(slotCount int32) int32 {
-	return int32(float64(slotCount) * (1 + min(p.overlap, 1)))
+	return int32(float64(slotCount) * (1 + p.transitRatio))
 }
 
 // getShardPart returns this shard's part of slotCount.
@@ -190,7 +192,7 @@ func (f *flow) getRecentEnds(now protocol.Time) float64 {
 
 // getTransitSlots returns the contract's assigned jobs that hold no slot: they are in transit, or on a failed worker.
 func (f *flow) getTransitSlots() int32 {
-	return int32(float64(f.concurrency)*min(f.pool.overlap, 1) + f.getStrandedSlots())
+	return int32(float64(f.concurrency)*f.pool.transitRatio + f.getStrandedSlots())
 }
 
 // getStrandedSlots returns the contract's part of the jobs on failed workers, for which it is not charged.
@@ -225,7 +227,9 @@ func (f *flow) refundDebt(now protocol.Time, job *Job, execution time.Duration) 
 	}
 }
 
-func (f *flow) countExcessSlots() int32 { return f.counts[rankProtected] - f.limit }
+func (f *flow) countExcessSlots() int32 {
+	return f.counts[rankProtected] - f.recentBurstSlots - f.limit
+}
 
 // findExcessFlow returns the flow whose jobs rule 5 preempts, or nil. Jobs that end in time cannot raise a debt to
 // its maximum, and rules 2 and 3 grant no more than the contract's burst and the burst slots.

@@ -66,6 +66,8 @@ type cluster struct {
 	// unreachable workers receive no dispatch.
 	unreachable    map[protocol.WorkerID]bool
 	lastAssignment protocol.AssignmentID
+	// logStalledUntil delays the dispatches.
+	logStalledUntil protocol.Time
 }
 
 func (s *scenario) run() *cluster {
@@ -293,7 +295,7 @@ func (c *cluster) dispatchRequest(r *request, placement Placement) {
 	c.lastAssignment++
 	r.worker, r.assignment, r.maxSlots = placement.Worker, c.lastAssignment, placement.MaxSlots
 	c.workersByGateway[r.Gateway-1][r.worker] = true
-	c.Schedule(c.DrawCommitDelay(), func() {
+	c.Schedule(max(c.DrawCommitDelay(), c.logStalledUntil.Sub(c.Now)), func() {
 		if c.unreachable[r.worker] {
 			c.Schedule(virtualcluster.NetworkDelay, func() { c.reassignRequest(r, true) })
 			return
@@ -384,9 +386,9 @@ func (c *cluster) recordOutcome(r *request, outcome *protocol.Outcome) {
 	if service == 0 {
 		service = testServiceTime * time.Duration(r.outputTokens) / 16
 	}
-	if r.Conforming && service <= testDeadline*2/3 {
+	if r.Conforming && service <= c.deadline*2/3 {
 		c.count(r.Arrival, &t.covered)
-		if !completed || latency > testDeadline {
+		if !completed || latency > c.deadline {
 			c.count(r.Arrival, &t.late)
 		}
 		if completed && r.Arrival.Sub(testStart) >= c.measureFrom {

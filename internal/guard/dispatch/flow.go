@@ -10,9 +10,10 @@ const flowSampleCount = 16
 // flow is one tenant's traffic for one model.
 type flow struct {
 	pool *pool
-	// counts is the slots of the assigned jobs, and burstSlots that of those with isBurst.
-	counts     [rankCount]int32
-	burstSlots int32
+	// counts is the slots of the assigned jobs. burstSlots is that of those with isBurst, and recentBurstSlots with
+	// isRecentBurst.
+	counts                       [rankCount]int32
+	burstSlots, recentBurstSlots int32
 	terms
 	// debt is the slot-seconds that the contract has used beyond its concurrency, up to indebtedAt.
 	debt       float64

@@ -58,6 +58,8 @@ type Job struct {
 	isFirm, isPinned bool
 	// isDeferred is set for an assured job of several sequences that waits on its worker, where timely jobs overtake it.
 	isDeferred bool
+	// isRecentBurst is set for a job with isBurst and without usesBurstSlots, until maxOutcomeDelay has passed.
+	isRecentBurst bool
 	// isReclaiming is set if it has Placement.ExcessTenant.
 	isReclaiming bool
 	// isPromisedSlot is set for a timely job whose worker should free a slot by startsBy.
@@ -86,7 +88,7 @@ type Job struct {
 
 	queued    bool
 	laneIndex uint8 // of a queued best-effort job
-	// An assigned job of rankBorrowed is in assignedJobs.borrowed, by its queueNode.
+	// An assigned job of rankBorrowed or with isRecentBurst is in assignedJobs.expiry, by its queueNode.
 	queueNode, expiryNode heapNode[Job]
 }
 

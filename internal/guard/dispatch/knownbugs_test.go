@@ -42,6 +42,14 @@ func TestManyContractsThatTurnToLongRequestsDelayNoOther(t *testing.T) {
 	})
 }
 
+// The requests that are in transit at the turn take most slots.
+func TestTurnToLongRequestsWithACommitLongerThanAnExecutionDelaysNoOther(t *testing.T) {
+	knownbug.ExpectFailure(t, "is not greater than or equal to", func(t *testing.T) {
+		s := newSlowCommitScenario(200 * time.Millisecond)
+		assertLatencyFloor(t, s.addContractsThatTurnToLongRequests(1, 200).run(), contractCount)
+	})
+}
+
 // The first contract needs 12 times its slot share, and both together less than half of the slots.
 func TestRequestsBeyondTheSlotShareDoNotTimeOutBesideIdleSlots(t *testing.T) {
 	const reason = "assured requests time out"

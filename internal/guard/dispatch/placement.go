@@ -60,6 +60,8 @@ func getTiers(job *Job) tiers {
 		return tiers{trial, setFree, setYielding, setOverdue, setClaimable, setBacklog, otherShard, setSlow}
 	case job.mayPreemptBorrowed:
 		return tiers{trial, setFree, setYielding, setOverdue, setBacklog, otherShard, setSlow}
+	case !job.isLong: // With a slow commit, jobs in transit leave no worker in setYielding, although slots are idle.
+		return tiers{trial, setFree, setYielding, setBacklog, setSlow}
 	default:
 		return tiers{trial, setFree, setYielding, setSlow}
 	}

@@ -160,6 +160,9 @@ type pool struct {
 	// Derived by updateLimits:
 	overlap                   float64 // overhead / meanExecution
 	shortSeconds, longSeconds float64
+	// transitRatio is the floors' jobs in transit for each running one. Unlike overlap, it exceeds 1 only by the
+	// nominal time, so a flood of short jobs cannot inflate it, nor one of long jobs hide a slow commit.
+	transitRatio float64
 }
 
 // refreshWorker brings the pool's sets and totals up to date after any change to w.
@@ -261,6 +264,9 @@ func (p *pool) countJob(now protocol.Time, job *Job, sign int32) {
 	if job.isBurst {
 		f.burstSlots += delta
 	}
+	if job.isRecentBurst {
+		f.recentBurstSlots += delta
+	}
 	if job.usesBurstSlots {
 		p.usedBurstSlots += delta
 	}
@@ -304,6 +310,7 @@ func (p *pool) updateLimits() {
 	if p.overlap < minOverlap {
 		p.overlap = 0
 	}
+	p.transitRatio = max(min(p.overlap, 1), min(p.overhead/max(p.nominal, minDivisorSeconds), maxOverlap))
 	p.shortSeconds = p.getSlack(p.minDeadline)
 	p.longSeconds = max(longJobFactor*p.nominal, minLongJobSeconds)
 }

@@ -102,6 +102,7 @@ type scenario struct {
 	declaredRPS                 int // of each worker; 0 for a rate in proportion to slots
 	cancelDelay                 func(workerIndex int) time.Duration
 	unaryTokenTime, commitDelay time.Duration
+	deadline                    time.Duration // of every contract
 	simulator                   simulator.Config
 	tenants                     []tenantSpec
 	newLearner                  func(*cluster) learner
@@ -129,6 +130,7 @@ func newScenario(cancelDelay, commitDelay time.Duration) *scenario {
 		workersPerAddress: 1,
 		slots:             testSlots,
 		commitDelay:       commitDelay,
+		deadline:          testDeadline,
 		simulator:         config,
 		cancelDelay:       func(int) time.Duration { return cancelDelay },
 		measureFrom:       2 * time.Second,
@@ -170,6 +172,11 @@ func (s *scenario) setWorkerFault(at time.Duration, count int, fault simulator.F
 	}})
 }
 
+// stallLog commits no assignment for duration.
+func (s *scenario) stallLog(at, duration time.Duration) {
+	s.actions = append(s.actions, action{at, func(c *cluster) { c.logStalledUntil = c.Now.Add(duration) }})
+}
+
 func (s *scenario) buildCatalog() *catalog.Catalog {
 	workers := make([]protocol.Registration, s.workers)
 	for index := range workers {
@@ -185,7 +192,7 @@ func (s *scenario) buildCatalog() *catalog.Catalog {
 	tenants := make([]virtualcluster.Tenant, len(s.tenants))
 	for index, spec := range s.tenants {
 		tenants[index] = virtualcluster.Tenant{Name: fmt.Sprint(index + 1), Shard: spec.shard, Weight: spec.weight,
-			FloorRPS: spec.floorRPS, Deadline: testDeadline}
+			FloorRPS: spec.floorRPS, Deadline: s.deadline}
 	}
 	built := virtualcluster.BuildCatalog("sim", s.shards, workers, tenants)
 	if s.changeCatalog != nil {

@@ -43,7 +43,8 @@ type Assignment struct {
 	// Preempt lets the job, once it has waited PreemptAfter in the worker's queue, cancel a best-effort job,
 	// unless a slot is already being freed for it. With PreemptsBorrowed, it may then cancel a borrowed one.
 	Preempt, PreemptsBorrowed bool
-	// ExcessTenant, unless 0, holds more slots than its contract allows. One of its jobs counts as borrowed.
+	// ExcessTenant, unless 0, holds more slots than its contract allows. One of its jobs counts as borrowed,
+	// with a MinRunTime of two thirds of this Deadline.
 	ExcessTenant TenantID
 	// RejectEarly makes the worker reject the job on arrival if the tokens of its running jobs are
 	// overdue, or if it expects no slot within MaxWait. A job of PriorityBestEffort never has it.

@@ -15,12 +15,21 @@ func (j *Job) mayYieldTo(now protocol.Time, waiting *protocol.Assignment) bool {
 	case !waiting.Preempt || !j.isPreemptible():
 		return false
 	case j.Assignment.Priority == protocol.PriorityConforming:
-		return waiting.ExcessTenant != 0 && waiting.ExcessTenant == j.Tenant
+		return waiting.ExcessTenant != 0 && waiting.ExcessTenant == j.Tenant && now >= j.getMinRunEnd(waiting)
 	case j.Assignment.Priority == protocol.PriorityBestEffort:
 		return true
 	default:
-		return waiting.PreemptsBorrowed && now >= j.start.Add(j.Assignment.MinRunTime)
+		return waiting.PreemptsBorrowed && now >= j.getMinRunEnd(waiting)
 	}
+}
+
+// getMinRunEnd returns when a running assured job can first yield to waiting. A leader's ExcessTenant can result from
+// outcomes that it has not read, so a job of PriorityConforming must have run longer than P7 covers for waiting.
+func (j *Job) getMinRunEnd(waiting *protocol.Assignment) protocol.Time {
+	if j.Assignment.Priority == protocol.PriorityConforming {
+		return j.start.Add(waiting.Deadline * 2 / 3)
+	}
+	return j.start.Add(j.Assignment.MinRunTime)
 }
 
 // preemptJobs cancels running jobs until enough slots are free or being freed for each queued job
@@ -77,12 +86,14 @@ func (w *Worker) findJobToPreempt(now protocol.Time, waiting *Job) (best *Job, y
 	return best, yieldingSlots
 }
 
-// scheduleAfterMinRunTime wakes a queued job when the next borrowed job yields to it.
+// scheduleAfterMinRunTime wakes a queued job when the next assured job yields to it.
 func (h *Host) scheduleAfterMinRunTime(now protocol.Time, job *Job) {
 	wakeup := job.deadline
-	for other := job.Worker.running[protocol.PriorityBorrowed].first; other != nil; other = other.next {
-		if end := other.start.Add(other.Assignment.MinRunTime); end > now {
-			wakeup = min(wakeup, end)
+	for priority := range protocol.PriorityBestEffort {
+		for other := job.Worker.running[priority].first; other != nil; other = other.next {
+			if end := other.getMinRunEnd(&job.Assignment); end > now && other.mayYieldTo(end, &job.Assignment) {
+				wakeup = min(wakeup, end)
+			}
 		}
 	}
 	h.timers.Schedule(&job.timer, wakeup)
