@@ -388,6 +388,7 @@ func TestGrantedBurstIsNoExcess(t *testing.T) {
 	completeJobs(s)
 	submitJobsWithMaxTokens(s, testStart, 120, 16)
 	p := s.inventory.pools[0]
+	p.contracts[0].recentBurstSlots = 0 // as for restored jobs
 	require.Greater(t, p.contracts[0].countExcessSlots(), p.contracts[0].burst+p.contracts[0].getTransitSlots())
 	assert.Nil(t, p.findExcessFlow(testStart.Add(refreshInterval)))
 }
