@@ -12,6 +12,9 @@ One more token of depth passes the three arrivals of the old test, and fails aga
 What does hold was checked on 20,000 random sets in random order (`TestReorderedArrivalsCostATenantNoToken`): a tenant within its bucket is never denied,
 and one beyond it gets at least as many tokens as in arrival order. The bucket is unchanged.
 
+Six clumps of 250 requests through two gateways, with a `burst` of 48, had 59 to 83 marked as conforming, where a replay in arrival order gives 48 to 51. Each of those was marked.
+A batch with earlier arrivals that is decided later takes the same tokens again. That extends P7 to more requests, and admits none beyond the floor.
+
 ## HTTP/2 requests through a pause
 
 The kernel has lost their times. The gateway knows its own pauses, so a contract's HTTP/2 request that it reads after one marks the windows from the pause's start to its stamp as incomplete.

@@ -23,7 +23,7 @@
 
 **A starved leader preempts conforming requests.** 3 requests of 20 ms were preempted in one run of `contract-flood-long-timeout.yaml`, and 1 in `starved-shard-below-floors.yaml` with half of each core taken, which has no other traffic.
 Each had the priority `conforming`, which only rule 5 of `dispatch/budget.go` preempts. Probably the leader counts the jobs whose outcomes it has not read as their contract's excess; that was not traced, and no fix was tried.
-`TestStarvedLeaderPreemptsNoConformingRequest` shows it in some runs. Until it is fixed, a preemption alone fails no process test whose run is void.
+It was [traced and fixed later](stalled-leader-preempted-conforming-requests.md).
 
 ## Kept, and why
 

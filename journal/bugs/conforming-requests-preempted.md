@@ -7,7 +7,7 @@ Figures are simulated, on 256 slots with a 25 ms commit, unless they name a real
   1. A contract could exceed its concurrency by an allowance for jobs in transit. When its requests turned long, all those jobs kept running, and its excess was preempted.
   2. A request wider than its concurrency ran as `borrowed` whenever the floors left no burst slots.
   3. A burst could get its `burst` by its `max_tokens`, and then the burst slots too, but anything above `burst` counted as an excess. In `latency/other-contracts.yaml` that preempted 3, 1 and 0 requests in three runs.
-     The audit log had 95 conforming requests in a clump whose `burst` is 48; why was not examined.
+     The audit log had 95 conforming requests in a clump whose `burst` is 48; that is the effect of [arrival order](../arrival-order.md#the-token-bucket).
 - **Fixes:**
   1. The allowance is at most the slots that the contract has released within the last commit.
   2. Such a request may take all but the slot shares and their two standard deviations. If those are taken and it is known to be long, it waits.
