@@ -57,19 +57,26 @@ func claimWatermarkDirectory(directory, owner string) (string, error) {
 	if _, err := os.Stat(subdirectory); !errors.Is(err, fs.ErrNotExist) {
 		return subdirectory, err
 	}
-	file, err := os.OpenFile(ownerPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err == nil {
-		_, err = file.WriteString(owner)
-		if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-			return "", errors.Join(err, os.Remove(ownerPath))
-		}
-	} else if !errors.Is(err, fs.ErrExist) {
+	// A link appears whole, so a crash leaves no empty owner file, which would hide the guard's watermarks.
+	claimPath := ownerPath + "-" + owner
+	file, err := os.Create(claimPath)
+	if err != nil {
 		return "", err
 	}
-	// A file that another guard is still writing also differs from owner.
+	_, err = file.WriteString(owner)
+	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+		if err = os.Link(claimPath, ownerPath); errors.Is(err, fs.ErrExist) {
+			err = nil
+		}
+	}
+	if err = errors.Join(err, os.Remove(claimPath)); err != nil {
+		return "", err
+	}
 	recordedOwner, err := os.ReadFile(ownerPath)
 	result := directory
-	if err == nil && string(recordedOwner) != owner {
+	if err == nil && len(recordedOwner) == 0 {
+		return "", fmt.Errorf("%s is empty: remove it, and first start the guard whose watermarks are beside it", ownerPath)
+	} else if err == nil && string(recordedOwner) != owner {
 		result, err = subdirectory, os.MkdirAll(subdirectory, 0o700)
 	}
 	return result, errors.Join(err, atomicfile.SyncDirectory(vfs.Default, directory))

@@ -8,3 +8,4 @@
 - **Cost.** A gateway's certificate can revoke the API keys from before a restore until the next one; a gateway sees their secrets anyway. Revoking tokens and certificates could stop the cluster, so that ends with the acknowledgement or an hour after the resumption, whichever is later.
   The acknowledgement takes as long as the report, and a second more. A report that begins after it, or that an election interrupts, leaves its keys valid until it has passed them.
 - **Test.** `TestReportAfterTheAcknowledgementRepeatsRevocations`. `TestGatewayRevokesOnlyKeysOfALostPeriod` asserted the bug, and now asserts that a report from outside the lost period is ignored.
+- **A regression,** found by an independent tester (a model) of the change: a late report revoked the last admin token, for good. After the acknowledgement it now revokes tokens only if one that can write remains (`TestReportAfterTheAcknowledgementLeavesATokenThatCanWrite`).

@@ -7,3 +7,4 @@
 - **Options.** A subdirectory for every guard would hide the existing watermarks at the upgrade and at a rollback. Refusing a shared directory would stop a guard in the rolling upgrade, and a replacement with a new name on the same volume.
 - **Cost.** One small file. In a directory that is already shared, guards of 0.4.0 overwrite the first upgraded guard's watermarks until they are upgraded too.
 - **Test.** `TestGuardsThatShareAWatermarkDirectoryResumeAfterAKill`.
+- **A regression,** found by an independent tester (a model) of the change: an empty `owner` sent the guard to a new subdirectory, which hid a rollback. The file now appears whole, by a hard link, and a guard refuses an empty one (`TestEmptyOwnerFileHidesNoWatermarks`).

@@ -54,13 +54,13 @@ func NewClientFromFile(file *clusterfile.File) (*Client, error) {
 		return nil, fmt.Errorf("load the cluster's CA certificate: %w", err)
 	}
 	verifier := pki.NewGuardVerifier(tlsConfig, file.ListKnownAdminURLs(), connectTimeout)
-	anonymous := newCaller(verifier.NewDialer(tlsConfig), false)
+	anonymous := newCaller(verifier.NewDialer(tlsConfig, connectTimeout), false)
 	client := &Client{caller: anonymous, anonymous: anonymous, verifier: verifier, token: file.AdminToken}
 	// Only a status without a majority needs the certificate, and a guard's refusal then names it.
 	if credentials, err := pki.Load(file.GetOperatorCredentials()); err == nil {
 		operatorConfig := tlsConfig.Clone()
 		operatorConfig.GetClientCertificate = credentials.GetClientConfig(pki.RoleGuard).GetClientCertificate
-		client.caller = newCaller(verifier.NewDialer(operatorConfig), false)
+		client.caller = newCaller(verifier.NewDialer(operatorConfig, connectTimeout), false)
 	}
 	for _, node := range file.ListNodes(pki.RoleGuard) {
 		if parsed, err := url.Parse(node.AdminURL); err != nil || parsed.Scheme != "https" || parsed.Host == "" {

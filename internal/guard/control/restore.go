@@ -129,10 +129,17 @@ func ApplyRestoreReport(report *catalog.RestoreReport) Command {
 		}
 		isAcknowledged := restore.Loss == catalog.LossAcknowledged
 		isOnlyForAPIKeys := isAcknowledged && change.Time.Sub(restore.ResumedAt) > lateReportPeriod
+		// After the acknowledgement, no token can be recovered, so one that can write must remain.
+		mayRevokeTokens := !isAcknowledged
+		for key := range current.Keys.All() {
+			mayRevokeTokens = mayRevokeTokens ||
+				!isOnlyForAPIKeys && key.Tenant == 0 && !key.Revoked && !key.ReadOnly &&
+					(!isRevoked[key.Hash] || key.Created >= restore.ResumedAt)
+		}
 		revokeKeys(current, change, 0, func(key *catalog.Key) bool {
 			// The acknowledgement has cleared LastKeyID.
 			precedesRestore := key.ID <= restore.Suspension.LastKeyID || isAcknowledged && key.Created < restore.ResumedAt
-			return precedesRestore && isRevoked[key.Hash] && (key.Tenant != 0 || !isOnlyForAPIKeys)
+			return precedesRestore && isRevoked[key.Hash] && (key.Tenant != 0 || mayRevokeTokens)
 		})
 		if !isOnlyForAPIKeys {
 			change.Revocations = listLostRevocations(current, report.Revocations)

@@ -291,3 +291,24 @@ func TestNewTenantNeedsNoShardThatReportedToAnEarlierLeader(t *testing.T) {
 	current = current.Apply(&catalog.Change{Restore: catalog.Restore{Epoch: 5, Loss: catalog.LossUnacknowledged}})
 	require.ErrorContains(t, createTenantUnderNewLeader("third", 0), "shard-1 has not reported")
 }
+
+func TestReportAfterTheAcknowledgementLeavesATokenThatCanWrite(t *testing.T) {
+	const backupTime, resumeTime, declaredEpoch = protocol.Time(100), protocol.Time(200), 3
+	hashes := []catalog.SecretHash{{1}, {2}}
+	current := new(catalog.Catalog).Apply(&catalog.Change{Time: backupTime, Keys: []catalog.Key{
+		{ID: 1, Hash: hashes[0], Created: backupTime},
+	}})
+	for _, command := range []control.Command{
+		control.StartEpoch(protocol.ControlGroup, declaredEpoch), control.RecoverToken(hashes[1]),
+		control.AcknowledgeRestore,
+		func(current *catalog.Catalog, change *catalog.Change) error {
+			return control.RevokeKey(current.GetLastKeyID())(current, change)
+		},
+		control.ApplyRestoreReport(&catalog.RestoreReport{CatalogTime: 150, RevokedKeys: hashes[:1]}),
+	} {
+		var err error
+		current, err = control.Preview(current, resumeTime, command)
+		require.NoError(t, err)
+	}
+	require.False(t, current.GetKey(1).Revoked)
+}

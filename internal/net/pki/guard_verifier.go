@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -41,7 +42,6 @@ func (l *RevocationList) ServeQuery(writer http.ResponseWriter, request *http.Re
 // other guards whether the peer's certificate is revoked. It is safe for concurrent use.
 type GuardVerifier struct {
 	urls        []*url.URL
-	timeout     time.Duration
 	queryClient *http.Client
 	// verifications maps a certificateID to its *verification.
 	verifications sync.Map
@@ -59,15 +59,16 @@ type verification struct {
 	err       error
 }
 
-// revocationAnswer has an empty guardName if the guard gave no answer.
+// revocationAnswer has an empty guard if that gave no answer.
 type revocationAnswer struct {
-	guardName string
+	url       *url.URL
+	guard     certificateID
 	isRevoked bool
 }
 
-// NewGuardVerifier returns a verifier that queries adminURLs. timeout bounds a dial, a handshake and a query each.
+// NewGuardVerifier returns a verifier that queries adminURLs. timeout bounds each query.
 func NewGuardVerifier(config *tls.Config, adminURLs []string, timeout time.Duration) *GuardVerifier {
-	verifier := &GuardVerifier{timeout: timeout, queryClient: &http.Client{
+	verifier := &GuardVerifier{queryClient: &http.Client{
 		Timeout:       timeout,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		Transport: &http.Transport{
@@ -91,8 +92,10 @@ func NewGuardVerifier(config *tls.Config, adminURLs []string, timeout time.Durat
 func (v *GuardVerifier) Close() { v.queryClient.CloseIdleConnections() }
 
 // NewDialer is NewTLSDialer, with connections whose writes fail once other guards report the peer as revoked.
-func (v *GuardVerifier) NewDialer(config *tls.Config) func(context.Context, string, string) (net.Conn, error) {
-	dial := NewTLSDialer(config, new(RevocationList), v.timeout)
+func (v *GuardVerifier) NewDialer(
+	config *tls.Config, timeout time.Duration,
+) func(context.Context, string, string) (net.Conn, error) {
+	dial := NewTLSDialer(config, new(RevocationList), timeout)
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dial(ctx, network, address)
 		if err != nil {
@@ -130,9 +133,10 @@ func (v *GuardVerifier) verifyCertificate(peer certificateID, peerAddress string
 }
 
 // queryGuards accepts peer as soon as it and the guards that know of no revocation are a majority, so that a revoked
-// guard cannot exclude the others. Short of that, one report of a revocation refuses it. Without any report it is
-// accepted, because a client that reaches only one guard must get a status.
-func (v *GuardVerifier) queryGuards(peer certificateID, peerAddress string) (err error) {
+// guard cannot exclude the others. Short of that, one report of a revocation refuses it, unless a third guard reports
+// its author as revoked. Without any report it is accepted, because a client that reaches only one guard must get a
+// status.
+func (v *GuardVerifier) queryGuards(peer certificateID, peerAddress string) error {
 	answers, queryCount := make(chan revocationAnswer, len(v.urls)), 0
 	for _, guardURL := range v.urls {
 		if guardURL.Host != peerAddress {
@@ -141,17 +145,24 @@ func (v *GuardVerifier) queryGuards(peer certificateID, peerAddress string) (err
 		}
 	}
 	acceptingGuards := map[string]bool{peer.name: true}
+	var reporters []certificateID
+	var acceptingURLs []*url.URL
 	for range queryCount {
 		if answer := <-answers; answer.isRevoked {
-			err = fmt.Errorf("certificate %q is revoked, according to guard %q", peer.name, answer.guardName)
-		} else if answer.guardName != "" {
-			acceptingGuards[answer.guardName] = true
+			reporters = append(reporters, answer.guard)
+		} else if answer.guard.name != "" && !acceptingGuards[answer.guard.name] {
+			acceptingGuards[answer.guard.name], acceptingURLs = true, append(acceptingURLs, answer.url)
 		}
 		if 2*len(acceptingGuards) > queryCount+1 {
 			return nil
 		}
 	}
-	return err
+	for _, reporter := range reporters {
+		if !slices.ContainsFunc(acceptingURLs, func(third *url.URL) bool { return v.queryGuard(third, reporter).isRevoked }) {
+			return fmt.Errorf("certificate %q is revoked, according to guard %q", peer.name, reporter.name)
+		}
+	}
+	return nil
 }
 
 func (v *GuardVerifier) queryGuard(guardURL *url.URL, peer certificateID) (answer revocationAnswer) {
@@ -165,7 +176,8 @@ func (v *GuardVerifier) queryGuard(guardURL *url.URL, peer certificateID) (answe
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxAnswerBytes))
 	// A guard of release 0.4.0 answers 404.
 	if err == nil && response.StatusCode == http.StatusOK && json.Unmarshal(body, &answer.isRevoked) == nil {
-		answer.guardName = response.TLS.PeerCertificates[0].Subject.CommonName
+		certificate := response.TLS.PeerCertificates[0]
+		answer.url, answer.guard = guardURL, certificateID{certificate.Subject.CommonName, getIssueTime(certificate)}
 	}
 	return answer
 }

@@ -49,7 +49,7 @@ func startTestGuards(t *testing.T, count int) (guards []*testGuard, client *http
 	require.NoError(t, err)
 	verifier := pki.NewGuardVerifier(config, urls, time.Minute)
 	t.Cleanup(verifier.Close)
-	return guards, &http.Client{Transport: &http.Transport{DialTLSContext: verifier.NewDialer(config)}}
+	return guards, &http.Client{Transport: &http.Transport{DialTLSContext: verifier.NewDialer(config, time.Minute)}}
 }
 
 func (g *testGuard) getURL() string { return strings.Replace(g.server.URL, "http:", "https:", 1) }
@@ -92,6 +92,14 @@ func TestGuardVerifierWeighsTheOtherGuardsAnswers(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestGuardVerifierIgnoresTheReportOfARevokedGuard(t *testing.T) {
+	guards, client := startTestGuards(t, 4)
+	guards[1].revokeName("guard-0", math.MaxInt64)
+	guards[2].revokeName("guard-1", math.MaxInt64)
+	guards[3].server.Close()
+	require.NoError(t, guards[0].sendRequest(client))
 }
 
 func TestGuardVerifierEndsAnOpenConnection(t *testing.T) {

@@ -52,6 +52,9 @@ type Config struct {
 	HasAllReplicas bool
 }
 
+// revocationQueryTimeout leaves a probe time for its own request if the other guards are silent.
+const revocationQueryTimeout = time.Second
+
 // NewConfig returns the configuration for the cluster of a cluster file.
 func NewConfig(file *clusterfile.File) (Config, error) {
 	tlsConfig, err := pki.LoadAnonymousClientConfig(file.CAFile, pki.RoleGuard)
@@ -60,7 +63,8 @@ func NewConfig(file *clusterfile.File) (Config, error) {
 	}
 	config := Config{Token: file.AdminToken, Client: &http.Client{
 		Transport: &http.Transport{
-			DialTLSContext:      pki.NewGuardVerifier(tlsConfig, file.ListKnownAdminURLs(), connectTimeout).NewDialer(tlsConfig),
+			DialTLSContext: pki.NewGuardVerifier(tlsConfig, file.ListKnownAdminURLs(), revocationQueryTimeout).
+				NewDialer(tlsConfig, connectTimeout),
 			MaxIdleConnsPerHost: 16,
 			IdleConnTimeout:     10 * time.Second,
 		},
