@@ -66,7 +66,7 @@ That scenario failed P7 by one or two requests in 2 of 3 runs, and in 1 of 2 on 
 | No flood; 0.3 and 10 times the capacity | 1; 15; 29 | 151,000; 237,000; 281,000 |
 | Tenfold, and 1, 2 or 3 workers get no large best-effort prompt (`experiments/unary-workers.patch`) | 20, 24, 11 | 272,000; 269,000; 261,000 |
 
-Best-effort streams are now [preempted for their contexts](bugs/long-contexts-delay-unary-requests.md).
+Preempting the best-effort streams beside a unary request was [built and undone](bugs/long-contexts-delay-unary-requests.md).
 
 ### Placement by unread prompts
 

@@ -81,7 +81,6 @@ func (b *Backend) declareCancelDelay(ctx context.Context, p *profile, stopsOnHal
 	}
 	b.driver.Update(func(_ protocol.Time, host *core.Host) {
 		b.stopsOnHalfClose = stopsOnHalfClose
-		b.worker.SetIdleStepTime(cmp.Or(m.measuredTokenTime, p.probeTime))
 		host.SetCancelDelay(b.worker, delay)
 	})
 	return nil

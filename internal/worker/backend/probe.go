@@ -148,7 +148,6 @@ func (b *Backend) learnServer(ctx context.Context) error {
 		// That is its default. It has no counters, so a probe that waits behind a unary job would look like a hang.
 		b.driver.Update(func(protocol.Time, *core.Host) { b.serverSlots = 1 })
 	}
-	b.driver.Update(func(protocol.Time, *core.Host) { b.worker.SetIdleStepTime(p.probeTime) })
 	b.updateCancelDelay(ctx, p, probeLatency)
 	b.learnedAt, b.timingInterval = time.Now(), firstTimingInterval
 	var cancelDelay string

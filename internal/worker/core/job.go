@@ -69,9 +69,6 @@ type Job struct {
 	// promptDelay is the time of the best-effort prompts since the job's start. hasToken follows HandleFirstToken.
 	promptDelay time.Duration
 	hasToken    bool
-	// sampledTokens is the output at the latest sample of stepTimes. stepCount estimates a unary job's steps.
-	sampledTokens uint32
-	stepCount     float64
 	// stopReason is that of a client's cancellation. recipients are the clients that got content,
 	// and pendingAckCount counts the gateways that were asked about theirs and have not answered.
 	stopReason      protocol.StopReason

@@ -92,8 +92,6 @@ func (q *promptQueue) predict(job *Job) time.Duration {
 	return q.times.predict(job.Size.GetPrefillTokens())
 }
 
-func (q *promptQueue) contains(job *Job) bool { return slices.Contains(q.jobs, job) }
-
 // addPrompt is called as job starts.
 func (w *Worker) addPrompt(now protocol.Time, job *Job) {
 	q := &w.prompts
@@ -165,13 +163,8 @@ func (w *Worker) fitsPromptBudgets(now protocol.Time, job *Job) bool {
 	duration, backlog := w.prompts.predict(job), w.prompts.getBacklog(now)
 	if assignment.Deadline != 0 {
 		maxWait := w.prompts.getMaxCreditWait(assignment.Deadline, job.Size, backlog)
-		// A unary job needs its time for its own tokens, and a job with RejectEarly has passed that check.
-		delaysUnaryJob := job.Stream && !assignment.RejectEarly && !w.fitsUnaryBudgets(now, duration)
-		if delaysUnaryJob && float64(duration) > coveredFraction*float64(assignment.Deadline) {
-			maxWait = assignment.Deadline // P7 probably covers only the unary job.
-		}
 		return now >= min(job.arrival.Add(maxWait), job.deadline.Add(-2*creditPollInterval)) ||
-			!delaysUnaryJob && w.hasCredit(now, 1, duration, backlog)
+			w.hasCredit(now, 1, duration, backlog)
 	}
 	if assignment.MaxPromptDelay != 0 && backlog != 0 &&
 		backlog+duration > min(assignment.MaxPromptDelay, maxBatchedPromptTime) {
@@ -234,18 +227,6 @@ func (w *Worker) fitsUnaryBudgets(now protocol.Time, duration time.Duration) boo
 	return true
 }
 
-// delaysQueuedUnaryJob reports whether a prompt of duration exceeds the budget of a unary job that will precede it.
-func (w *Worker) delaysQueuedUnaryJob(now protocol.Time, duration time.Duration) bool {
-	for index := range deadlineQueueCount {
-		for job := w.queued[index].first; job != nil; job = job.next {
-			if job.isUnaryInTime(now) && duration > job.Assignment.Deadline/promptWaitDivisor {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 // expectsPromptInTime reports whether a new job's prompt should start before it would preempt another, and
 // within the budgets of the running jobs.
 func (w *Worker) expectsPromptInTime(now protocol.Time, dispatch *protocol.Dispatch) bool {
@@ -256,8 +237,7 @@ func (w *Worker) expectsPromptInTime(now protocol.Time, dispatch *protocol.Dispa
 		// A stream's credit grows at least as fast as the prompt waits, if its steps take half of its TokenInterval.
 		duration := w.prompts.times.predict(tokenCount)
 		maxWait := w.prompts.getMaxCreditWait(assignment.Deadline, dispatch.Size, backlog)
-		if !w.fitsUnaryBudgets(now, duration) || w.delaysQueuedUnaryJob(now, duration) ||
-			duration > maxWait && !w.hasCredit(now, 1, duration-maxWait, backlog) {
+		if !w.fitsUnaryBudgets(now, duration) || duration > maxWait && !w.hasCredit(now, 1, duration-maxWait, backlog) {
 			return false
 		}
 	}

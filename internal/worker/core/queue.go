@@ -99,7 +99,6 @@ func (h *Host) scheduleJobs(now protocol.Time, worker *Worker) {
 	h.enforcePromptBudgets(now, worker) // It may end a prompt.
 	h.startQueuedJobs(now, worker)
 	h.enforcePromptBudgets(now, worker)
-	h.enforceUnaryBudgets(now, worker)
 	if worker.CancelDelay >= 0 {
 		h.preemptJobs(now, worker)
 	}

@@ -47,7 +47,6 @@ type Worker struct {
 	// promptJob is the best-effort job whose uncancellable prompt may still be in progress, or nil.
 	promptJob *Job
 	prompts   promptQueue
-	steps     stepTimes
 }
 
 // GetUsedSlots returns the count of occupied slots.

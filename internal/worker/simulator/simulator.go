@@ -88,11 +88,7 @@ func (s *Simulator) AddWorker(registration protocol.Registration) *core.Worker {
 		executor = added.batchServer
 	}
 	added.worker = s.host.AddWorker(registration, executor)
-	if added.worker.SharesSteps = added.batchServer != nil; added.worker.SharesSteps {
-		// A real worker measures it as it starts, with a short context in every slot.
-		costs := &added.batchServer.config.Costs
-		added.worker.SetIdleStepTime(time.Duration(costs.Step + float64(added.worker.Slots)*costs.Sequence))
-	}
+	added.worker.SharesSteps = added.batchServer != nil
 	s.devices = append(s.devices, added)
 	return added.worker
 }
