@@ -13,23 +13,21 @@ import (
 // maxLoRAPattern matches vLLM's --max-loras, which its metrics show from the first request on.
 var maxLoRAPattern = regexp.MustCompile(`(?m)^vllm:lora_requests_info\{.*\bmax_lora="([1-9][0-9]{0,8})"`)
 
-// fetchAdapterLimit assumes vLLM's default of 1 for a batching server that shows no limit. A limit that is too low
-// delays and preempts only the jobs that yield to conforming ones.
+// fetchAdapterLimit returns no limit for a server that shows none, because one that is too low would starve the
+// best-effort adapters.
 func (b *Backend) fetchAdapterLimit(ctx context.Context, p *profile) core.AdapterLimit {
-	limit := core.AdapterLimit{MaxCount: 1, ExemptNames: []string{"", b.getServerModel()}}
 	switch {
-	case p.usesLlamaCppServer() || p.isOllama():
-		return core.AdapterLimit{}
 	case p.isSGLang():
 		if settings := gjson.Parse(b.fetchSGLangSettings(ctx)); settings.Get("max_loras_per_batch").Exists() {
 			return parseSGLangAdapterLimit(settings, b.getServerModel())
 		}
 	case p.progress == progressVLLM:
 		if match := maxLoRAPattern.FindStringSubmatch(b.fetchStatus(ctx, "/metrics")); match != nil {
-			limit.MaxCount, _ = strconv.Atoi(match[1]) // The pattern allows only a small number.
+			maxCount, _ := strconv.Atoi(match[1]) // The pattern allows only a small number.
+			return core.AdapterLimit{MaxCount: maxCount, ExemptNames: []string{"", b.getServerModel()}}
 		}
 	}
-	return limit
+	return core.AdapterLimit{}
 }
 
 // parseSGLangAdapterLimit counts the base model as an adapter. A pinned adapter always has one of the server's slots.

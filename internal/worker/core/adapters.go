@@ -54,6 +54,15 @@ func (w *Worker) waitsForAdapter(now protocol.Time, job *Job) bool {
 	return len(names) > w.Adapters.MaxCount
 }
 
+// mayYieldAdapterTo is mayYieldTo for an adapter. A tenant's own jobs never yield, because their output would be free.
+// A job with a Deadline needs no Preempt: where a cancellation is slow, the leader reserves slots, but no adapter.
+func (j *Job) mayYieldAdapterTo(now protocol.Time, waiting *Job) bool {
+	assignment := waiting.Assignment
+	assignment.Preempt = assignment.Preempt || assignment.Deadline != 0
+	return j.Tenant != waiting.Tenant && j.Assignment.Priority != protocol.PriorityConforming &&
+		j.mayYieldTo(now, &assignment)
+}
+
 // findAdapterToPreempt returns a running job that yields to waiting, or nil if there is none or the adapter of waiting
 // is within the limit. Its adapter has the fewest jobs that do not yield, and then the least slot time.
 func (w *Worker) findAdapterToPreempt(now protocol.Time, waiting *Job) (best *Job) {
@@ -71,7 +80,7 @@ func (w *Worker) findAdapterToPreempt(now protocol.Time, waiting *Job) (best *Jo
 			for job := w.running[priority].first; job != nil; job = job.next {
 				switch {
 				case job.Model.Adapter != name:
-				case job.Assignment.Priority != protocol.PriorityConforming && job.mayYieldTo(now, &waiting.Assignment):
+				case job.mayYieldAdapterTo(now, waiting):
 					candidate, loss = job, loss+now.Sub(job.start)*time.Duration(job.SlotCount)
 				default:
 					protectedCount++

@@ -17,7 +17,12 @@ func newAdapterFixture(maxCount int) *fixture {
 	return f
 }
 
-func withAdapter(name string) option { return func(d *protocol.Dispatch) { d.Model.Adapter = name } }
+// withAdapter gives each priority its own tenant, so it must follow withPriority.
+func withAdapter(name string) option {
+	return func(d *protocol.Dispatch) {
+		d.Model.Adapter, d.Tenant = name, protocol.TenantID(d.Assignment.Priority)+1
+	}
+}
 
 func TestAssuredJobPreemptsTheAdapterThatLosesLeast(t *testing.T) {
 	f, bestEffort := newAdapterFixture(2), withPriority(protocol.PriorityBestEffort)
@@ -56,6 +61,46 @@ func TestConformingAdaptersBeyondTheLimitGoToTheServer(t *testing.T) {
 	f.sendDispatch(3, withPreemption(0), withAdapter("contract"))
 	require.Equal(t, []uint64{1, 2, 3}, f.started)
 	require.Equal(t, []uint64{2}, f.cancelled)
+}
+
+func TestJobPreemptsNoAdapterOfItsOwnTenant(t *testing.T) {
+	f, bestEffort := newAdapterFixture(2), withPriority(protocol.PriorityBestEffort)
+	f.sendDispatch(1, bestEffort, withAdapter("other"), withTenant(8))
+	f.advanceTime(time.Second)
+	f.sendDispatch(2, bestEffort, withAdapter("own"), withTenant(7))
+	f.sendDispatch(3, withPreemption(0), withAdapter("second"), withTenant(7))
+	f.sendDispatch(4, withPreemption(0), withAdapter("third"), withTenant(7))
+	require.Equal(t, []uint64{1, 2, 3, 4}, f.started)
+	require.Equal(t, []uint64{1}, f.cancelled)
+}
+
+func TestJobWithADeadlinePreemptsAnAdapterDespiteASlowCancellation(t *testing.T) {
+	f := newAdapterFixture(1)
+	f.host.SetCancelDelay(f.worker, 300*time.Millisecond)
+	f.sendDispatch(1, withPriority(protocol.PriorityBestEffort), withAdapter("other"))
+	f.sendDispatch(2, withAdapter("contract"))
+	require.Empty(t, f.cancelled)
+	f.sendDispatch(3, withDeadline(time.Second), withAdapter("contract"))
+	require.Equal(t, []uint64{1}, f.cancelled)
+}
+
+func TestAdapterThatIsNotPreemptedInTimeDelaysNoContract(t *testing.T) {
+	const reason, deadline = "the best-effort adapter is still in the server", time.Second
+	for name, test := range map[string]struct {
+		cancelDelay time.Duration
+		tenant      protocol.TenantID
+	}{"own tenant": {0, 7}, "slow cancellation": {deadline, 8}, "no cancellation": {-time.Second, 8}} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+				f := newAdapterFixture(1)
+				f.host.SetCancelDelay(f.worker, test.cancelDelay)
+				f.sendDispatch(1, withPriority(protocol.PriorityBestEffort), withAdapter("other"), withTenant(test.tenant))
+				f.sendDispatch(2, withDeadline(deadline), withPreemption(0), withAdapter("contract"), withTenant(7))
+				isStoppedInTime := len(f.cancelled) == 1 && test.cancelDelay <= deadline/3
+				require.True(t, f.jobs[1] == nil || f.jobs[2] == nil || isStoppedInTime, reason)
+			})
+		})
+	}
 }
 
 func TestConformingAdapterAvoidsAServerFullOfOtherContractsAdapters(t *testing.T) {
