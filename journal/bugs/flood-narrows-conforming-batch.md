@@ -7,4 +7,5 @@
   After half of its `PreemptAfter` it preempts them for the rest, and waits for their slots. Assured jobs take a claimed slot between two parts, and several batches get equal shares.
 - **Cost.** While such a batch runs, best-effort jobs keep a quarter of the worker's slots. A batch that lasts for a sixth of its deadline preempts those that have not ended: 5 of 8 in the test of the backend.
   Pausing best-effort batches between their parts would lose no work, and was not built.
+- **Later.** It now preempts [only for the width that its deadline requires](batch-preempts-without-need.md).
 - **Tests.** `TestBestEffortJobsAddNoPartsToAConformingBatch`, `TestConformingBatchTakesFreedSlotsAndThenPreempts`, `TestConformingBatchesShareTheExtraSlots`.

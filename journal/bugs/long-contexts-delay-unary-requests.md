@@ -47,6 +47,6 @@ A wrong guess was that the shortest sampled step shows the idle time. Under a fl
 | **And the two rules below**, three runs at once | 4 of 6 | 52 to 66, 74 to 87, 80 to 88 | Up to 4.3 |
 
 Both late requests of the second row were unary, beside an assured prompt of 99,000 tokens that P7 did not cover. One such prompt was accepted while the unary job was still queued, and the other started after waiting for a quarter of its deadline.
-So queued unary jobs now count for the early rejection, and a prompt estimated at over two thirds of its deadline waits for a running one as long as its assignment allows.
+So the patch counts queued unary jobs for the early rejection, and a prompt estimated at over two thirds of its deadline waits for a running one as long as its assignment allows.
 In 18 simulated seeds that changed 61 late of 1,500 to 54, and 115 slow streams of 22,300 to 137, which is within the variation between variants.
 Of the last row's failures, one was a single late request, and the other a violation of P10. Neither was traced.

@@ -21,6 +21,8 @@ const (
 	maxPartBytes = 32 << 10
 	// slotPollInterval is the time between two checks for the slots of preempted jobs.
 	slotPollInterval = time.Millisecond
+	// inputOverheadBytes is the fixed cost of an input, as the count of bytes that take as long.
+	inputOverheadBytes = 256
 )
 
 // embeddingBatch sends the inputs of an embeddings request in parts of one input for each slot, and joins the
@@ -29,6 +31,13 @@ type embeddingBatch struct {
 	// fields are the request's. inputs are the JSON values of those that have not been sent.
 	fields jsonObject
 	inputs []string
+	// remainingCost is getInputCost of inputs.
+	remainingCost int
+	// sentCost is getInputCost of the other inputs, and slotTime sums the time of each part for each of its inputs.
+	sentCost int
+	slotTime time.Duration
+	// partWidth is the count of inputs in the latest part.
+	partWidth int
 	// rows is the JSON of the embeddings so far, with commas.
 	rows     blockBuffer
 	rowCount int
@@ -55,6 +64,7 @@ func newEmbeddingBatch(request *rewrittenRequest, job *core.Job) *embeddingBatch
 	if len(batch.inputs) <= job.SlotCount {
 		return nil
 	}
+	batch.remainingCost = getInputCost(batch.inputs)
 	// Each part repeats the other fields, and no field that affects an embedding is long.
 	batch.fields = slices.DeleteFunc(batch.fields, func(member jsonMember) bool {
 		return member.name != "model" && len(member.value) > maxRepeatedFieldBytes
@@ -62,25 +72,50 @@ func newEmbeddingBatch(request *rewrittenRequest, job *core.Job) *embeddingBatch
 	return batch
 }
 
-// reserveExtraSlots blocks, and returns the count of slots that widen the next part. On llama.cpp and Ollama that is 0,
-// because each input delays all slots, and the leader allows for only one.
-func (b *Backend) reserveExtraSlots(c *call) (count int) {
-	if c.request.ignoresClose {
-		return 0
+func getInputCost(inputs []string) (cost int) {
+	for _, input := range inputs {
+		cost += len(input) + inputOverheadBytes
 	}
+	return cost
+}
+
+// predictSlotTime returns the time that inputs of that cost take in one slot, from the completed parts of batch.
+// Without any, or with a nil batch, it extrapolates from a probe.
+func (b *Backend) predictSlotTime(batch *embeddingBatch, cost int) time.Duration {
+	sampleTime, sampleCost := b.profile.Load().probeTime, inputOverheadBytes
+	if batch != nil && batch.sentCost != 0 {
+		sampleTime, sampleCost = batch.slotTime, batch.sentCost
+	}
+	return time.Duration(float64(sampleTime) * float64(cost) / float64(sampleCost))
+}
+
+// reservePartSlots blocks, and returns the count of inputs of the next part. On llama.cpp and Ollama it takes no extra
+// slot, because each input delays all slots, and the leader allows for only one.
+func (b *Backend) reservePartSlots(c *call) (partWidth int) {
+	batch := c.batch
 	inputCount, byteCount := 0, 0
-	for _, input := range c.batch.inputs {
+	for _, input := range batch.inputs {
 		if byteCount += len(input); byteCount > maxPartBytes {
 			break
 		}
 		inputCount++
 	}
+	remainder := core.BatchRemainder{
+		MaxExtraSlots: inputCount - c.job.SlotCount,
+		InputCount:    len(batch.inputs),
+		InputTime:     b.predictSlotTime(batch, batch.remainingCost/len(batch.inputs)),
+	}
 	for isPending := false; ; time.Sleep(slotPollInterval) {
 		b.driver.Update(func(now protocol.Time, host *core.Host) {
-			count, isPending = host.ReserveExtraSlots(now, c.job, inputCount-c.job.SlotCount)
+			var extraSlots int
+			if !c.request.ignoresClose {
+				extraSlots, isPending = host.ReserveExtraSlots(now, c.job, remainder)
+			}
+			partWidth = min(len(batch.inputs), c.job.SlotCount+extraSlots)
+			c.partStart, c.expectedPartTime = now, b.predictSlotTime(batch, getInputCost(batch.inputs[:partWidth])/partWidth)
 		})
 		if !isPending {
-			return count
+			return partWidth
 		}
 	}
 }
@@ -88,7 +123,9 @@ func (b *Backend) reserveExtraSlots(c *call) (count int) {
 // sendNextPart uses the driver. It reuses the call's exchange, so after that has been closed the part fails unsent.
 func (b *Backend) sendNextPart(c *call) {
 	batch, part := c.batch, c.request
-	inputCount := min(len(batch.inputs), c.job.SlotCount+b.reserveExtraSlots(c))
+	inputCount := b.reservePartSlots(c)
+	cost := getInputCost(batch.inputs[:inputCount])
+	batch.partWidth, batch.sentCost, batch.remainingCost = inputCount, batch.sentCost+cost, batch.remainingCost-cost
 	batch.fields.setField("input", "["+strings.Join(batch.inputs[:inputCount], ",")+"]")
 	batch.inputs = batch.inputs[inputCount:]
 	part.body = batch.fields.encodeObject()
@@ -120,6 +157,7 @@ func (r *partRelay) finishPart(err error) {
 	}
 	b.driver.Update(func(now protocol.Time, host *core.Host) {
 		b.recordPart(now, c)
+		batch.slotTime += now.Sub(c.partStart) * time.Duration(batch.partWidth)
 		host.ReleaseExtraSlots(now, c.job)
 		if c.isCancelled {
 			err = net.ErrClosed

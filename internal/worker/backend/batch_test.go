@@ -101,18 +101,9 @@ func TestBatchStaysWithinTheSlotsOfAnyServer(t *testing.T) {
 func TestBestEffortJobsAddNoPartsToAConformingBatch(t *testing.T) {
 	const reason, slotCount = "best-effort jobs multiply the parts of a conforming batch", 8
 	var partCount atomic.Int64
-	f := startFixture(t, startMock(t, func(writer http.ResponseWriter, request *http.Request) {
-		var rows []string
-		for index := range gjson.Get(readBody(request), "input").Array() {
-			rows = append(rows, fmt.Sprintf(`{"index":%d,"embedding":[1]}`, index))
-		}
-		if len(rows) == 0 {
-			<-request.Context().Done()
-			return
-		}
-		partCount.Add(1)
-		writeFlushed(writer, `{"data":[`+strings.Join(rows, ",")+`]}`)
-	}, nil), slotCount, 0)
+	release := make(chan struct{})
+	close(release)
+	f := startFixture(t, startEmbeddingsMock(t, release, &partCount), slotCount, 0)
 	countParts := func() int64 {
 		f.priority, f.preempts = protocol.PriorityConforming, true
 		result, _ := f.waitForResult(f.submitRequest(protocol.EndpointEmbeddings, batchRequest))
@@ -136,6 +127,67 @@ func TestCancelledBatchReleasesItsExtraSlots(t *testing.T) {
 	f.waitUntil("a part of 3 inputs", func() bool { return f.backend.worker.GetUsedSlots() == 3 })
 	f.cancelRequest(id)
 	f.waitUntil("free slots", func() bool { return f.backend.worker.GetUsedSlots() == 0 })
+}
+
+// startEmbeddingsMock answers embeddings once release is closed, and generations never. It counts the former.
+func startEmbeddingsMock(t *testing.T, release <-chan struct{}, partCount *atomic.Int64) Config {
+	return startMock(t, func(writer http.ResponseWriter, request *http.Request) {
+		var rows []string
+		for index := range gjson.Get(readBody(request), "input").Array() {
+			rows = append(rows, fmt.Sprintf(`{"index":%d,"embedding":[1]}`, index))
+		}
+		if len(rows) == 0 {
+			<-request.Context().Done()
+			return
+		}
+		partCount.Add(1)
+		select {
+		case <-release:
+			writeFlushed(writer, `{"data":[`+strings.Join(rows, ",")+`]}`)
+		case <-request.Context().Done():
+		}
+	}, nil)
+}
+
+func TestConformingBatchThatOneSlotServesInTimePreemptsNothing(t *testing.T) {
+	const slotCount = 8
+	var partCount atomic.Int64
+	release := make(chan struct{})
+	close(release)
+	f := startFixture(t, startEmbeddingsMock(t, release, &partCount), slotCount, 0)
+	for range slotCount - 1 {
+		defer f.cancelRequest(f.submitRequest(protocol.EndpointChatCompletions, `{}`))
+	}
+	f.priority, f.preempts, f.deadline = protocol.PriorityConforming, true, time.Hour
+	result, _ := f.waitForResult(f.submitRequest(protocol.EndpointEmbeddings, batchRequest))
+	require.True(t, result.Outcome.Billed, "%s", result.Body)
+	f.Update(func(_ protocol.Time, host *core.Host) { assert.Zero(t, host.Counters.Outcomes[protocol.CodePreempted]) })
+}
+
+func TestCancelledEmbeddingsFreeTheirSlotsAtTheEndOfAShortPart(t *testing.T) {
+	for _, body := range []string{batchRequest, `{"input":"text"}`} {
+		var partCount atomic.Int64
+		release := make(chan struct{})
+		f := startFixture(t, startEmbeddingsMock(t, release, &partCount), 4, 2*waitTimeout)
+		id := f.submitRequest(protocol.EndpointEmbeddings, body)
+		f.waitUntil("the first part", func() bool { return partCount.Load() > 0 })
+		f.cancelRequest(id)
+		close(release)
+		result, _ := f.waitForResult(id)
+		require.Equal(t, protocol.CodeCancelled, result.Outcome.Cause)
+		require.False(t, result.Outcome.Billed)
+		require.EqualValues(t, 1, partCount.Load())
+	}
+}
+
+func TestCancelledPartThatDoesNotEndIsClosed(t *testing.T) {
+	var partCount atomic.Int64
+	f := startFixture(t, startEmbeddingsMock(t, nil, &partCount), 4, 400*time.Millisecond)
+	id := f.submitRequest(protocol.EndpointEmbeddings, batchRequest)
+	f.waitUntil("the first part", func() bool { return partCount.Load() > 0 })
+	f.cancelRequest(id)
+	result, _ := f.waitForResult(id)
+	require.Equal(t, protocol.CodeCancelled, result.Outcome.Cause)
 }
 
 func TestEmbeddingModelOfLlamaCppIsRecognizedWithoutSlots(t *testing.T) {

@@ -52,7 +52,7 @@ type call struct {
 	isCompleted bool
 	// closesAtFirstToken is set if the call was cancelled in a prompt that the server reads to its end.
 	closesAtFirstToken bool
-	// closeTimer, unless nil, closes a half-closed request that the server does not end.
+	// closeTimer, unless nil, closes a cancelled request that the server does not end.
 	closeTimer *time.Timer
 	// isPromptTooLong says that failLongPrompts closed the request.
 	isPromptTooLong bool
@@ -64,6 +64,9 @@ type call struct {
 	// lastPart is the time of the latest recordPart. overtakenAt is when a later request was first seen to get output
 	// during the call's silence.
 	lastPart, overtakenAt protocol.Time
+	// partStart and expectedPartTime describe the embeddings inputs that the server has.
+	partStart        protocol.Time
+	expectedPartTime time.Duration
 	// During the call's silence, the server's queue was non-empty until queuedAt, and first empty at dequeuedAt.
 	queuedAt, dequeuedAt protocol.Time
 }
@@ -81,6 +84,9 @@ func (b *Backend) Start(now protocol.Time, job *core.Job, body []byte) {
 	c := &call{job: job, start: now}
 	if len(b.calls) == 0 {
 		b.busySince = now
+	}
+	if job.Endpoint == protocol.EndpointEmbeddings {
+		c.partStart, c.expectedPartTime = now, b.predictSlotTime(nil, len(body)+inputOverheadBytes)
 	}
 	job.Execution = c
 	b.calls[c] = struct{}{}

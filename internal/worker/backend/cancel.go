@@ -11,6 +11,10 @@ import (
 // bufferingSilence is the silence after which a stream with tools counts as buffered by the server.
 const bufferingSilence = 250 * time.Millisecond
 
+// partWaitDivisor gives the part of CancelDelay for which a part of a cancelled embeddings job may stay open. Its
+// response frees its slots at once, and a close only after CancelDelay.
+const partWaitDivisor = 4
+
 // Cancel implements core.Executor. The request stays open, and its slot occupied,
 // for as long as its connection can show that the server still runs it.
 func (b *Backend) Cancel(now protocol.Time, job *core.Job) {
@@ -38,6 +42,8 @@ func (b *Backend) Cancel(now protocol.Time, job *core.Job) {
 			b.client.CloseWrite(&c.exchange)
 		}
 	case mayFinishPrompt && job.Endpoint == protocol.EndpointEmbeddings:
+	case job.Endpoint == protocol.EndpointEmbeddings && c.expectedPartTime < b.worker.CancelDelay/partWaitDivisor:
+		b.stopAfterPart(now, c)
 	case mayFinishPrompt && request.isStream && !request.hasTools:
 		c.closesAtFirstToken = true
 	case request.hasTools && len(request.lastBytes) > 0:
@@ -45,6 +51,17 @@ func (b *Backend) Cancel(now protocol.Time, job *core.Job) {
 	default:
 		b.stopCall(now, c)
 	}
+}
+
+// stopAfterPart closes an embeddings request only if its part takes longer than expected.
+func (b *Backend) stopAfterPart(now protocol.Time, c *call) {
+	c.closeTimer = time.AfterFunc(b.worker.CancelDelay/partWaitDivisor-now.Sub(c.partStart), func() {
+		b.driver.Update(func(now protocol.Time, _ *core.Host) {
+			if c.closedAt == 0 && !c.isCompleted {
+				b.stopCall(now, c)
+			}
+		})
+	})
 }
 
 // closeAtContentOrSilence waits until a stream with tools shows which close Ollama needs. After lastBytes it notices

@@ -1,28 +1,42 @@
 package core
 
 import (
+	"math"
+	"time"
+
 	"github.com/floorguard/floorguard/internal/net/protocol"
 )
 
 // An executor runs a batch of embeddings in parts, and widens each part with extra slots. A conforming batch claims the
-// slots that it would get without best-effort jobs: none of those starts in them, and they are preempted for it.
-// Assured jobs take a claimed slot between two parts.
+// slots that it would get without best-effort jobs: none of those starts in them. They are preempted only for the width
+// that its Deadline requires. Assured jobs take a claimed slot between two parts.
 const (
 	// The extra slots leave this fraction of the worker's slots to other jobs.
 	freeSlotDivisor = 4
 	// A batch preempts after this part of its PreemptAfter, because it may have waited a cancel delay for its own slot.
 	claimWaitDivisor = 2
+	// The required width ends a batch within this part of its remaining time. The rest covers a last, incomplete part.
+	remainingTimeDivisor = 2
 )
 
-// ReserveExtraSlots takes up to maxCount slots for the next part of a running job that holds no extra slots.
+// BatchRemainder describes the inputs that a batch has not sent.
+type BatchRemainder struct {
+	// MaxExtraSlots is the count of extra slots that the next part can use.
+	MaxExtraSlots int
+	InputCount    int
+	// InputTime estimates the mean time of an input in one slot.
+	InputTime time.Duration
+}
+
+// ReserveExtraSlots takes slots for the next part of a running job that holds no extra slots.
 // If isPending, it has taken none because more are being freed, and the executor calls it again.
-func (h *Host) ReserveExtraSlots(now protocol.Time, job *Job, maxCount int) (count int, isPending bool) {
+func (h *Host) ReserveExtraSlots(now protocol.Time, job *Job, remainder BatchRemainder) (count int, isPending bool) {
 	w := job.Worker
 	limit := int(w.Slots - w.Slots/freeSlotDivisor)
 	if job.mayClaimSlots(now) {
-		count, isPending = h.claimSlots(now, job, maxCount, limit)
+		count, isPending = h.claimSlots(now, job, remainder, limit)
 	} else if w.setExtraSlots(job, 0, 0); w.GetQueueLength() == 0 {
-		count = max(min(maxCount, limit-w.usedSlots-w.unfilledClaims), 0)
+		count = max(min(remainder.MaxExtraSlots, limit-w.usedSlots-w.unfilledClaims), 0)
 	}
 	w.setExtraSlots(job, count, job.claimedSlots)
 	h.scheduleJobs(now, w)
@@ -44,6 +58,17 @@ func (j *Job) mayClaimSlots(now protocol.Time) bool {
 	return j.Assignment.Priority == protocol.PriorityConforming
 }
 
+// countRequiredExtraSlots returns the extra slots with which a batch that continues at start meets its Deadline.
+// One that cannot, or has none, requires all.
+func (j *Job) countRequiredExtraSlots(start protocol.Time, remainder BatchRemainder) int {
+	remainingTime := j.Assignment.Deadline - start.Sub(j.arrival)
+	if remainingTime <= 0 {
+		return math.MaxInt
+	}
+	slotTime := remainder.InputTime * time.Duration(remainder.InputCount)
+	return int(remainingTimeDivisor*slotTime/remainingTime) + 1 - j.SlotCount
+}
+
 func (w *Worker) setExtraSlots(job *Job, extraSlots, claimedSlots int) {
 	w.usedSlots += extraSlots - job.extraSlots
 	w.unfilledClaims += max(claimedSlots-extraSlots, 0) - max(job.claimedSlots-job.extraSlots, 0)
@@ -51,7 +76,12 @@ func (w *Worker) setExtraSlots(job *Job, extraSlots, claimedSlots int) {
 }
 
 // claimSlots updates the job's claim, and returns the results of ReserveExtraSlots. Several batches get equal shares.
-func (h *Host) claimSlots(now protocol.Time, job *Job, maxCount, limit int) (count int, isPending bool) {
+func (h *Host) claimSlots(
+	now protocol.Time,
+	job *Job,
+	remainder BatchRemainder,
+	limit int,
+) (count int, isPending bool) {
 	w := job.Worker
 	var queuedSlots, otherClaims, otherExtraSlots int
 	for index := range queueCount - 1 {
@@ -65,34 +95,45 @@ func (h *Host) claimSlots(now protocol.Time, job *Job, maxCount, limit int) (cou
 			batchCount++
 		}
 	}
-	w.setExtraSlots(job, 0, max(min(maxCount, max(room-otherClaims, room/batchCount)), 0))
+	w.setExtraSlots(job, 0, max(min(remainder.MaxExtraSlots, max(room-otherClaims, room/batchCount)), 0))
 	target := min(job.claimedSlots, room-otherExtraSlots)
-	if w.CancelDelay >= 0 && now.Sub(job.arrival) >= job.Assignment.PreemptAfter/claimWaitDivisor {
-		requiredSlots := min(w.unfilledClaims, room-otherExtraSlots) + queuedSlots
-		releasedSlots := h.preemptForClaims(now, job, requiredSlots-w.getFreeSlots())
-		if releasedSlots > 0 && target > max(w.getFreeSlots()-queuedSlots, 0) {
-			return 0, true
+	freeSlots := w.getFreeSlots() - queuedSlots
+	requiredCount := min(job.countRequiredExtraSlots(now, remainder), target)
+	if requiredCount > max(freeSlots, 0) && w.CancelDelay >= 0 &&
+		now.Sub(job.arrival) >= job.Assignment.PreemptAfter/claimWaitDivisor {
+		if expectedSlots := freeSlots + w.countReleasingSlots(); expectedSlots < requiredCount {
+			// The required width grows until the slots are free, which must not start another preemption.
+			laterCount := min(job.countRequiredExtraSlots(now.Add(w.CancelDelay), remainder), target)
+			h.preemptForClaims(now, job, laterCount-expectedSlots)
+		}
+		if remainder.InputTime >= w.CancelDelay && w.countReleasingSlots() > 0 {
+			return 0, true // A narrow part would take longer than the wait.
 		}
 	}
-	return max(min(target, w.getFreeSlots()-queuedSlots), 0), false
+	return max(min(target, freeSlots), 0), false
 }
 
-// preemptForClaims preempts best-effort jobs until missingSlots are being released, and returns how many are.
-func (h *Host) preemptForClaims(now protocol.Time, job *Job, missingSlots int) (releasedSlots int) {
-	w := job.Worker
-	releasedSlots = w.countStoppingSlots()
-	for other := w.running[protocol.PriorityBestEffort].first; other != nil; other = other.next {
-		releasedSlots += other.extraSlots
+// countReleasingSlots returns the slots of stopping jobs, and the extra slots of best-effort ones.
+func (w *Worker) countReleasingSlots() int {
+	slotCount := w.countStoppingSlots()
+	for job := w.running[protocol.PriorityBestEffort].first; job != nil; job = job.next {
+		slotCount += job.extraSlots
 	}
-	for releasedSlots < missingSlots {
-		preempted, _ := w.findJobToPreempt(now, job)
+	return slotCount
+}
+
+// preemptForClaims preempts best-effort jobs with missingSlots, but no stream of the job's own tenant, whose output
+// would be free.
+func (h *Host) preemptForClaims(now protocol.Time, job *Job, missingSlots int) {
+	isExempt := func(other *Job) bool { return other.Stream && other.Tenant == job.Tenant }
+	for missingSlots > 0 {
+		preempted, _ := job.Worker.findJobToPreempt(now, job, isExempt)
 		if preempted == nil || preempted.Assignment.Priority != protocol.PriorityBestEffort {
-			break
+			return
 		}
-		releasedSlots += preempted.SlotCount
+		missingSlots -= preempted.SlotCount
 		h.cancelJob(now, preempted, protocol.CodePreempted)
 	}
-	return releasedSlots
 }
 
 // countUsableSlots returns the free slots in which job may start.

@@ -46,7 +46,7 @@ func (h *Host) preemptJobs(now protocol.Time, worker *Worker) {
 				continue
 			}
 			for missing := requiredSlots - worker.getFreeSlots() - worker.countStoppingSlots(); missing > 0; {
-				preempted, yieldingSlots := worker.findJobToPreempt(now, job)
+				preempted, yieldingSlots := worker.findJobToPreempt(now, job, nil)
 				if yieldingSlots < missing {
 					h.scheduleAfterMinRunTime(now, job)
 					return
@@ -63,13 +63,17 @@ func (h *Host) preemptJobs(now protocol.Time, worker *Worker) {
 
 // findJobToPreempt returns the job that loses least, or nil, and the slots of all jobs that yield to waiting.
 // Best-effort jobs go first, then those with IsLight, the borrowed ones, and those of the ExcessTenant.
-// Within a class, the loss is the slot time so far.
-func (w *Worker) findJobToPreempt(now protocol.Time, waiting *Job) (best *Job, yieldingSlots int) {
+// Within a class, the loss is the slot time so far. isExempt may be nil.
+func (w *Worker) findJobToPreempt(
+	now protocol.Time,
+	waiting *Job,
+	isExempt func(*Job) bool,
+) (best *Job, yieldingSlots int) {
 	var bestClass int
 	var bestLoss time.Duration
 	for priority := range protocol.PriorityBestEffort + 1 {
 		for job := w.running[priority].last; job != nil; job = job.previous {
-			if !job.mayYieldTo(now, &waiting.Assignment) {
+			if !job.mayYieldTo(now, &waiting.Assignment) || isExempt != nil && isExempt(job) {
 				continue
 			}
 			yieldingSlots += job.SlotCount
