@@ -32,3 +32,6 @@ No run missed a floor. The healthy runs with the fix also had more steal (17, 7 
 
 **Designs that were not built.** A PING behind the client's queue bounds the wait exactly, but misses each client that leaves while its answer is queued.
 A PING after the response would cost no latency, but a client could read the response, reset before it answers, and pay nothing.
+
+**A regression,** found by an independent tester (a model) of the change: on a connection shared with 100 KB uploads, at a gateway with a quarter of a core, 171 and 226 of a contract's 400 streams were late, against none before.
+Assured streams no longer wait, and none was late (one run). So their first token can again cross such a reset and be billed, as the known issues say. The collapse was not run again. Assured unary results still wait.

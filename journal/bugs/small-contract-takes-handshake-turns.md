@@ -23,3 +23,6 @@ An independent tester (a model) of the change found four, each with clients that
 | A floor of 1 still filled `--max-connections` | The eviction spared its addresses | It spares no excess |
 
 So the cost above is now a smaller share for the excess. Tests: `TestHandshakesBeyondTheBudgetStillPrecedeThoseOfOtherClients`, `TestOnlyAnInFloorRequestMakesItsSourcePreferredAndRetained`.
+
+Another tester found a regression of those fixes: an address with only an idle, authenticated connection had no priority, and 5 to 9 of its 40 first requests were late or failed. All such addresses now share one turn of the excess, and none was late
+(`TestContractsSourceWithoutAnInFloorRequestPrecedesOtherClients`). A small contract's excess still takes two thirds of the handshakes from best-effort clients, which lost 18 to 26% of their requests.

@@ -248,7 +248,7 @@ func (c *checker) checkResolution(t *ticket, h *history) {
 		})
 		isGatewayLost := slices.ContainsFunc(h.attempts, func(a *Attempt) bool {
 			return slices.Contains(f.nodes, a.Gateway) && a.Sent.Before(f.effective) &&
-				(a.Kind == kindNew || a.Kind == kindRetry) && c.mayHoldTicket(a, t)
+				(a.Kind == kindNew || a.Kind == kindRetry) && c.mayHoldTicket(a, t, h.attempts)
 		})
 		// A retry that has the ticket on another gateway when the bound ends has taken it over.
 		// That gateway's faults then count.
@@ -291,12 +291,14 @@ func (t *ticket) isUnassignedBefore(assignment *AuditRecord, limit time.Time) bo
 	return index < len(t.unassignments) && t.unassignments[index].Time.Before(limit)
 }
 
-// mayHoldTicket is false for an attempt of t's request ID that got another ticket, or ended before t's attempt arrived.
-func (c *checker) mayHoldTicket(a *Attempt, t *ticket) bool {
+// mayHoldTicket is false for an attempt of t's request ID that got another ticket, or ended before t's attempt arrived
+// while another of attempts was sent after it.
+func (c *checker) mayHoldTicket(a *Attempt, t *ticket, attempts []*Attempt) bool {
 	if a.Ticket != "" {
 		return a.Ticket == t.admit.ID
 	}
-	return t.admit.ArrivalTime.Sub(a.Finished) <= c.Plan.Tolerance
+	return t.admit.ArrivalTime.Sub(a.Finished) <= c.Plan.Tolerance ||
+		!slices.ContainsFunc(attempts, func(other *Attempt) bool { return isSubmission(other) && other.Sent.After(a.Sent) })
 }
 
 // checkSummary compares the bills and the report with the audit log, whose records the other rules have verified.

@@ -98,3 +98,10 @@ func TestEachHTTP2RequestThatWaitedForAHandshakeCountsThatWait(t *testing.T) {
 		}
 	})
 }
+
+func TestContractsSourceWithoutAnInFloorRequestPrecedesOtherClients(t *testing.T) {
+	conn := &Conn{source: new(source), server: new(Server)}
+	conn.source.reservedCount.Store(1)
+	priority, _ := conn.chooseHandshakeQueue()
+	require.Equal(t, eventloop.PriorityExcess, priority)
+}

@@ -114,10 +114,11 @@ func (o *outputReader) deliverChunk(request *Request, chunk *protocol.Chunk) {
 
 // needsClientBeforeChunk reports whether the next chunk is the first, and must not go to a client that has left unseen.
 // On a shared connection the check may wait for other input, so a stream retracts its content instead, unless this
-// process was paused or the connection is far behind.
+// process was paused or the connection is far behind. An assured stream has a deadline, so it does not wait for that.
 func (o *outputReader) needsClientBeforeChunk(request *Request) bool {
 	return request.Delivery.StreamedBytes == 0 && (!request.Attempt.Stream || !request.SharesConnection ||
-		o.pauses.hasPauseAfter(request.ReceivedAt) || o.output.MayResetBeDelayed(request))
+		o.pauses.hasPauseAfter(request.ReceivedAt) ||
+		request.Status.Class != protocol.Assured && o.output.MayResetBeDelayed(request))
 }
 
 // deliverBlocks passes on as much of output, which begins at offset, as the client has room for.

@@ -41,11 +41,15 @@ func TestWholeStreamIsNotDeliveredToAClientThatHadLeft(t *testing.T) {
 
 func TestFirstContentWaitsForTheClientOnlyBehindAClosedWindow(t *testing.T) {
 	for _, isWindowClosed := range []bool{false, true} {
-		h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
-		request.Attempt.Stream, request.SharesConnection = true, true
-		h.hasUnreadInput, h.isWindowClosed = true, isWindowClosed
-		h.pushChunk(h.startRunning(request), 0, []byte("event"), true)
-		require.Equal(t, !isWindowClosed, request.Delivery.HasDeliveredContent)
+		for _, class := range []protocol.Class{protocol.BestEffort, protocol.Assured} {
+			h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
+			request.Attempt.Stream, request.SharesConnection = true, true
+			h.hasUnreadInput, h.isWindowClosed = true, isWindowClosed
+			link := h.startRunning(request)
+			request.Status.Class = class
+			h.pushChunk(link, 0, []byte("event"), true)
+			require.Equal(t, !isWindowClosed || class == protocol.Assured, request.Delivery.HasDeliveredContent)
+		}
 	}
 }
 
