@@ -16,12 +16,15 @@ type stepState struct {
 	shedsBestEffort bool             // see Leader.ShedBestEffort
 	// minStreamTimeoutAt gives the assigned streams a whole margin after a decrease of request_timeout.
 	minStreamTimeoutAt time.Duration
+	// previousTimeout is the request_timeout before that decrease. The margin extends no ticket beyond it.
+	previousTimeout time.Duration
 }
 
 func (s *stepState) getTimeLeft(state *ledger.Ticket) time.Duration {
-	timeLeft := s.catalog.Settings.RequestTimeout - s.getAge(state.Arrival)
+	age := s.getAge(state.Arrival)
+	timeLeft := s.catalog.Settings.RequestTimeout - age
 	if s.elapsed < s.minStreamTimeoutAt && state.Stream && state.Assignment != 0 {
-		return max(timeLeft, s.minStreamTimeoutAt-s.elapsed)
+		return max(timeLeft, min(s.minStreamTimeoutAt-s.elapsed, s.previousTimeout-age))
 	}
 	return timeLeft
 }

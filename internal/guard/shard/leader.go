@@ -261,6 +261,7 @@ func (l *Leader) setCatalog(current *catalog.Catalog) {
 		l.restorer.restoreTickets()
 	} else if timeout := current.Settings.RequestTimeout; timeout < previous.Settings.RequestTimeout {
 		l.step.minStreamTimeoutAt = l.step.elapsed + protocol.GetTimeoutMargin(timeout)
+		l.step.previousTimeout = previous.Settings.RequestTimeout
 	}
 	if previous == nil || !previous.Workers.IsSame(current.Workers) {
 		l.workers.setCatalog(previous, current)

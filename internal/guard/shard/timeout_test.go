@@ -9,6 +9,7 @@ import (
 	"github.com/floorguard/floorguard/internal/guard/shard"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 func TestWorkerOfAStreamGetsAWholeMarginBeforeTheTimeout(t *testing.T) {
@@ -47,5 +48,40 @@ func TestWorkerOfAStreamGetsAWholeMarginBeforeTheTimeout(t *testing.T) {
 			require.Equal(t, protocol.CodeTimeout, closed.Outcome.Cause)
 			require.Equal(t, isAnswered, closed.Outcome.Billed)
 		}
+	}
+}
+
+func TestDecreaseOfTheTimeoutExtendsNoStream(t *testing.T) {
+	f := newFixture(t, 1000)
+	attempt := f.newAttempt("stream")
+	attempt.Stream = true
+	f.send(1, protocol.ShardRequest{Attempts: []protocol.Attempt{attempt}})
+	f.runWithTimeout(25*time.Second, 24*time.Second)
+	f.runWithTimeout(24*time.Second, 1200*time.Millisecond)
+	require.Equal(t, protocol.CodeTimeout, f.query(2, protocol.QueryLookup, "stream").Outcome.Cause)
+}
+
+func TestStreamKeepsItsMarginAfterASecondDecrease(t *testing.T) {
+	knownbug.ExpectFailure(t, "only the last request_timeout bounds the margin", func(t *testing.T) {
+		f := newFixture(t, 1000)
+		attempt := f.newAttempt("stream")
+		attempt.Stream = true
+		f.send(1, protocol.ShardRequest{Attempts: []protocol.Attempt{attempt}})
+		f.runWithTimeout(time.Minute, 16*time.Second)
+		f.runWithTimeout(9*time.Second, 200*time.Millisecond)
+		f.runWithTimeout(8*time.Second, 500*time.Millisecond)
+		require.Equal(t, protocol.CodeNone, f.query(2, protocol.QueryLookup, "stream").Outcome.Cause,
+			"only the last request_timeout bounds the margin")
+	})
+}
+
+// runWithTimeout sets request_timeout, and runs for duration with a live gateway.
+func (f *fixture) runWithTimeout(timeout, duration time.Duration) {
+	settings := catalog.DefaultSettings
+	settings.RequestTimeout = timeout
+	f.changeCatalog(catalog.Change{Settings: []catalog.Settings{settings}})
+	for range duration / shard.IdleTickInterval {
+		f.run(shard.IdleTickInterval)
+		f.send(1, protocol.ShardRequest{})
 	}
 }

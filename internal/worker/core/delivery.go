@@ -117,8 +117,8 @@ func (h *Host) HandleAcks(now protocol.Time, session *Session, acks *protocol.Ac
 	}
 	job := answered.job
 	job.pendingAckCount--
-	if job.phase == phaseAwaitingAcks && !job.awaitsAcks() {
-		h.finishAwaitingJob(now, job)
+	if (job.phase == phaseAwaitingAcks || job.delivery.isExecutorOverdue) && !job.awaitsAcks() {
+		h.abortJob(now, job, protocol.CodeTimeout) // The job keeps its first cause.
 	}
 }
 

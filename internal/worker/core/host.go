@@ -159,6 +159,9 @@ func (h *Host) Advance(now protocol.Time) {
 			h.timers.Schedule(&job.timer, job.deadline)
 		case job.phase == phaseQueued:
 			h.rejectJob(now, job)
+		case job.phase == phaseCancelling && job.isEndedByOutput() && job.awaitsAcks() && !job.delivery.isExecutorOverdue:
+			job.delivery.isExecutorOverdue, job.deadline = true, now.Add(ackTimeout)
+			h.timers.Schedule(&job.timer, job.deadline)
 		default:
 			h.abortJob(now, job, protocol.CodeTimeout)
 		}

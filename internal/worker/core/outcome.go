@@ -98,11 +98,8 @@ func (h *Host) Complete(now protocol.Time, job *Job, completion Completion) {
 	case outcome.Cause == protocol.CodeNone:
 		h.finishCompletion(now, job, body)
 	case job.awaitsAcks():
-		if job.phase == phaseRunning {
-			h.limitOutcomeWait(job, max(now, job.delivery.marginStart), job.deadline)
-		}
 		job.phase = phaseAwaitingAcks
-		job.deadline = min(job.deadline, now.Add(ackTimeout))
+		job.deadline = now.Add(ackTimeout)
 		h.timers.Schedule(&job.timer, job.deadline)
 	default:
 		h.finishJob(now, job, body)

@@ -39,6 +39,8 @@ type streamDelivery struct {
 	errorBody []byte
 	// hasReachedTimeout says that the executor emitted content after marginStart.
 	hasReachedTimeout bool
+	// isExecutorOverdue says that the outcome of a job in phaseCancelling waits only for Acks.
+	isExecutorOverdue bool
 	// marginStart is the start of the job's protocol.GetTimeoutMargin.
 	marginStart protocol.Time
 }
@@ -59,16 +61,16 @@ func (h *Host) applyTimeLeft(now protocol.Time, job *Job, timeLeft time.Duration
 	case phaseRunning:
 		job.deadline = min(job.deadline, now.Add(timeLeft))
 		job.setTimeoutMargin(min(job.delivery.marginStart, now))
-	case phaseCancelling, phaseAwaitingAcks:
+	case phaseCancelling:
 		h.limitOutcomeWait(job, now, now.Add(timeLeft))
 	default:
 	}
 }
 
-// limitOutcomeWait makes a stopped stream wait for its executor and its gateways only until halfway from start to
+// limitOutcomeWait makes a stopped stream wait for its executor only until halfway from start to
 // timeoutAt, when the leader would fail the ticket unbilled.
 func (h *Host) limitOutcomeWait(job *Job, start, timeoutAt protocol.Time) {
-	if len(job.delivery.marks) > 0 {
+	if len(job.delivery.marks) > 0 && !job.delivery.isExecutorOverdue {
 		job.deadline = min(job.deadline, start.Add(timeoutAt.Sub(start)/2))
 		h.timers.Schedule(&job.timer, job.deadline)
 	}
