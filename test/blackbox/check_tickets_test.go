@@ -40,6 +40,7 @@ func TestResolutionOnAResumedWorker(t *testing.T) {
 
 // The fault starts at 0 ms, and the ticket ends at 6200 ms without an execution.
 func TestResolutionCountsOnlyTheTicketsOwnGatewayAndWorker(t *testing.T) {
+	const retriedCaseName = "attempt that ended much earlier, and was retried"
 	getTime := func(offsetMs int64) time.Time { return time.UnixMilli(1_000_000 + offsetMs) }
 	for name, testCase := range map[string]struct {
 		kind, node, attemptTicket        string
@@ -53,7 +54,8 @@ func TestResolutionCountsOnlyTheTicketsOwnGatewayAndWorker(t *testing.T) {
 		"attempt with the ticket":         {"kill", "gateway-1", "0-2", 2000, 100, -3000, 1},
 		"attempt without an answer":       {"kill", "gateway-1", "", 2000, 100, 0, 1},
 		"attempt with an earlier ticket":  {"kill", "gateway-1", "0-1", 2000, 100, 0, 0},
-		"attempt that ended much earlier": {"kill", "gateway-1", "", 2000, 100, -3000, 0},
+		"only attempt, which ended early": {"kill", "gateway-1", "", 2000, 100, -3000, 1},
+		retriedCaseName:                   {"kill", "gateway-1", "", 2000, 100, -3000, 0},
 	} {
 		c := &checker{
 			Record: &Record{Plan: Plan{Tolerance: 500 * time.Millisecond}},
@@ -61,13 +63,17 @@ func TestResolutionCountsOnlyTheTicketsOwnGatewayAndWorker(t *testing.T) {
 			faults: faultList{{kind: testCase.kind, nodes: []string{testCase.node},
 				begin: getTime(0), effective: getTime(0), undo: getTime(testCase.undoMs)}},
 		}
+		attempts := []*Attempt{{Kind: kindNew, Gateway: "gateway-1", Ticket: testCase.attemptTicket,
+			Sent: getTime(-4000), Finished: getTime(testCase.finishedMs)}}
+		if name == retriedCaseName {
+			attempts = append(attempts, &Attempt{Kind: kindRetry, Gateway: "gateway-2", Sent: getTime(-200)})
+		}
 		c.checkResolution(&ticket{
 			admit:         &AuditRecord{ID: "0-2", Time: getTime(-100), ArrivalTime: getTime(-100)},
 			assignments:   []*AuditRecord{{Time: getTime(0), Worker: "spare-1"}},
 			unassignments: []*AuditRecord{{Time: getTime(testCase.unassignedMs), Worker: "spare-1"}},
 			outcome:       &AuditRecord{Time: getTime(6200)},
-		}, &history{attempts: []*Attempt{{Kind: kindNew, Gateway: "gateway-1", Ticket: testCase.attemptTicket,
-			Sent: getTime(-4000), Finished: getTime(testCase.finishedMs)}}})
+		}, &history{attempts: attempts})
 		assert.Len(t, c.GetViolatedRules(), testCase.expectedViolationCount, name)
 	}
 }
