@@ -1,6 +1,6 @@
-# Arrival order is a stated limit
+# Arrival order
 
-Two [open bugs](bugs/open-admission-edges.md) came from arrivals whose order or time the system cannot know.
+Two [open bugs](bugs/open-admission-edges.md), both in the known issues, come from arrivals whose order or time the system cannot know.
 
 ## The token bucket
 

@@ -188,8 +188,10 @@ func BenchmarkChecksAtTheContractLimit(b *testing.B) {
 	}
 }
 
-func TestManyPeriodsNearTheLimitsBlockNoChange(t *testing.T) {
-	const standingCount, bookingCount, firstStart = 10_000, 150, protocol.Window(1_900_000_000)
+const standingCount, bookingCount, firstStart = 10_000, 150, protocol.Window(1_900_000_000)
+
+// newCatalogWithBookings has bookingCount consecutive periods of one second near the limits.
+func newCatalogWithBookings() *catalog.Catalog {
 	change := &catalog.Change{
 		Version: 1, Shards: []catalog.Shard{{}}, Settings: []catalog.Settings{catalog.DefaultSettings},
 		Models:       []catalog.Model{{ID: 1, Name: "sim", LiveWorkers: 1, LiveSlots: 1_000_000, LiveCapacityRPS: 20_000}},
@@ -209,7 +211,11 @@ func TestManyPeriodsNearTheLimitsBlockNoChange(t *testing.T) {
 		}
 		change.FutureContracts = append(change.FutureContracts, contract)
 	}
-	current := new(catalog.Catalog).Apply(change)
+	return new(catalog.Catalog).Apply(change)
+}
+
+func TestManyPeriodsNearTheLimitsBlockNoChange(t *testing.T) {
+	current := newCatalogWithBookings()
 	require.Empty(t, listRefusableContracts(current))
 	mustApplyFile(t, current, formatContracts("floor_rps: 2, deadline_ms: 5000"), false)
 	_, err := applyFile(t, current, formatContracts("floor_rps: 2, deadline_ms: 5000, max_concurrency: 200"), false)
