@@ -1,7 +1,7 @@
 # The journal
 
 One file for each design decision: the problem, the options with their figures, what failed, and the choice. A file describes the code of its time.
-[bugs/](bugs) has an entry for each fixed bug, and [experiments/](../experiments) the designs that lost.
+[bugs/](bugs) has an entry for each bug, and [experiments/](../experiments) the designs that lost.
 
 ## The guard and its rules
 
@@ -9,7 +9,7 @@ One file for each design decision: the problem, the options with their figures, 
 - [A guard that checks](checking-guard.md)
 - [Where the counting happens](where-counting-happens.md)
 - [What a window is](window-definition.md)
-- [Arrival order is a stated limit](arrival-order.md)
+- [Arrival order](arrival-order.md)
 - [Token floors](token-floors.md)
 - [Tenants' limits](tenant-limits.md)
 - [Models apart from pools](listed-models.md)
@@ -168,6 +168,7 @@ One file for each design decision: the problem, the options with their figures, 
 
 ## Reviews and independent checks
 
+- [The state of every bug that was known in 0.4.0](bug-round-status.md)
 - [The independent check of 0.4.0](release-check.md)
 - [The independent check](independent-check.md)
 - [The last check of recorded histories for 0.3.1](final-history-check.md)
