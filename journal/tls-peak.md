@@ -148,3 +148,23 @@ So the check costs about 1.5 µs of the 2.6 in the profile, and the write would 
 
 **Either build can collapse with TLS without steal.** The new one costs a gateway 1 to 2 µs more. Its plaintext run with 85.6% was late in the phase of the learner's faults; that was not traced, and its record is gone.
 Every TLS run of the new build that did not collapse also broke the checker's new rule `late_decision`, 2,035 to 19,971 times. Those are probably requests that waited for their handshakes.
+
+The same for `ea4a9b7a`, which has those fixes. In plaintext it passed 2 of 3 (worst phases 99.91, 99.98 and, at 7% steal, **91.8%**) against 1 of 3. With TLS neither passed in three runs; its worst phases had 96.1, 98.4 and 98.9%, and it missed 49 floors once, at 11% steal.
+
+## Leader faults, and 40% of each core taken
+
+`b0f72e4b` and `1efb8982` alternately on an idle guest, in plaintext. Each run is the first round of `corvane-failover.yaml`, and then `benchmarks/peak.sh 6 0.4`.
+
+| Build | Steal | Longest stall in ms: no fault; pause, partition, disk, kill | Verdict | With 40% taken: steal; missed floors; on time in the four phases, % |
+|---|---|---|---|---|
+| Old | 0 to 1% | 1,180; 289, 243, 209, 227 | P7 failed, before any fault | 0 to 1%; 276; 87, 90, 78, 20 |
+| New | 0 to 1% | 174; 222, 225, 157, 240 | Pass | 1 to 5%; **816**; 26, 24, 0.4, 18 |
+| Old | 0 to 1% | 151; 236, 254, 170, 274 | Pass | 0%; 0; 97, 97, 87, 89 |
+| New | 0% | 149; 225, 253, 147, 184 | Pass | 0 to 2%; **766**; 78, 54, 34, 14 |
+| Old | 0 to 1% | 167; 254, 257, 168, 243 | Pass | 2 to 16%; 881; 45, 16, 0.2, 16 |
+| New | 3 to 7% | 288; 288, 334, 235, 293 | Pass | 1 to 2%; **919**; 14, 0, 0, 17 |
+
+In plaintext a leader's fault added at most 100 ms in 11 of the new build's 12 trials, and 104 ms in the other. No floor was missed.
+
+**With 40% taken, the new build collapsed in three runs of three, and is worse than 0.4.0,** which missed no floor in one run and 276 in another. All runs but that one were void, because the generators lagged.
+The new build met a little more steal in those two pairs. The likely cause is the 6 to 8 µs more that a request costs a gateway, at a load where 19 cores are all that remain; it was not profiled.

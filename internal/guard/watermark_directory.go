@@ -57,22 +57,18 @@ func claimWatermarkDirectory(directory, owner string) (string, error) {
 	if _, err := os.Stat(subdirectory); !errors.Is(err, fs.ErrNotExist) {
 		return subdirectory, err
 	}
-	// A link appears whole, so a crash leaves no empty owner file, which would hide the guard's watermarks.
-	claimPath := ownerPath + "-" + owner
-	file, err := os.Create(claimPath)
+	lockFile, err := os.OpenFile(ownerPath+".lock", os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return "", err
 	}
-	_, err = file.WriteString(owner)
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		if err = os.Link(claimPath, ownerPath); errors.Is(err, fs.ErrExist) {
-			err = nil
-		}
-	}
-	if err = errors.Join(err, os.Remove(claimPath)); err != nil {
-		return "", err
+	defer lockFile.Close()
+	if err := unix.Flock(int(lockFile.Fd()), unix.LOCK_EX); err != nil {
+		return "", fmt.Errorf("lock %s: %w", lockFile.Name(), err)
 	}
 	recordedOwner, err := os.ReadFile(ownerPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return directory, atomicfile.Write(ownerPath, []byte(owner), 0o600)
+	}
 	result := directory
 	if err == nil && len(recordedOwner) == 0 {
 		return "", fmt.Errorf("%s is empty: remove it, and first start the guard whose watermarks are beside it", ownerPath)

@@ -7,3 +7,5 @@
   References are checked only when a model changes, so such an alias blocks no suspension.
 - **Cost.** One lookup in a map for each route of an alias that leads to an adapter.
 - **Test.** `TestAliasCannotOpenAPrivatePoolThroughAnAdapter`.
+- **A regression,** found by an independent tester (a model) of the upgrade: such a stored alias made every `apply` fail that changed any model, even one that withdrew access.
+  An unchanged model may now keep an error that it had before. The same test has that case.

@@ -8,3 +8,5 @@
 - **Cost.** One small file. In a directory that is already shared, guards of 0.4.0 overwrite the first upgraded guard's watermarks until they are upgraded too.
 - **Test.** `TestGuardsThatShareAWatermarkDirectoryResumeAfterAKill`.
 - **A regression,** found by an independent tester (a model) of the change: an empty `owner` sent the guard to a new subdirectory, which hid a rollback. The file now appears whole, by a hard link, and a guard refuses an empty one (`TestEmptyOwnerFileHidesNoWatermarks`).
+- **A regression of that,** found by an independent tester (a model) of the upgrade: on a file system without hard links, such as exFAT, a guard that ran on 0.4.0 no longer started. The file is now written by a rename, under a lock.
+  Only the tester's script, which makes `linkat` fail, shows the bug; `TestOneOfConcurrentGuardsOwnsTheWatermarkDirectory` covers the lock, and passed before too.

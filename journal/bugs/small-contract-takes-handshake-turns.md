@@ -26,3 +26,7 @@ So the cost above is now a smaller share for the excess. Tests: `TestHandshakesB
 
 Another tester found a regression of those fixes: an address with only an idle, authenticated connection had no priority, and 5 to 9 of its 40 first requests were late or failed. All such addresses now share one turn of the excess, and none was late
 (`TestContractsSourceWithoutAnInFloorRequestPrecedesOtherClients`). A small contract's excess still takes two thirds of the handshakes from best-effort clients, which lost 18 to 26% of their requests.
+
+A tester of the clients then broke that shared turn: one address of a contract that sent only `flex` requests, on 1,200 new connections a second, made 2 to 4 of another contract's 30 first requests wait over 4 s.
+Each such address now has its own turn (`TestContractsSourcesWithoutAnInFloorRequestDoNotShareAQueue`). The script failed twice before and passed twice after, with a p99 of 101 and 94 ms.
+**Cost:** a contract with many such addresses takes more of the excess handshakes. Those that a floor needs still go first.

@@ -118,7 +118,7 @@ func (c *Conn) chooseHandshakeQueue() (priority eventloop.Priority, key any) {
 	} else if account != nil {
 		return eventloop.PriorityExcess, account
 	} else if c.source.reservedCount.Load() > 0 { // A contract's client may be about to send its first in-floor request.
-		return eventloop.PriorityExcess, &c.server.anonymous
+		return eventloop.PriorityExcess, c.source
 	}
 	if c.source.isHeavy.Load() {
 		return eventloop.PriorityLow, c.source

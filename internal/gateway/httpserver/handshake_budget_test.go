@@ -105,3 +105,14 @@ func TestContractsSourceWithoutAnInFloorRequestPrecedesOtherClients(t *testing.T
 	priority, _ := conn.chooseHandshakeQueue()
 	require.Equal(t, eventloop.PriorityExcess, priority)
 }
+
+func TestContractsSourcesWithoutAnInFloorRequestDoNotShareAQueue(t *testing.T) {
+	server, keys := new(Server), map[any]bool{}
+	for range 2 {
+		conn := &Conn{source: new(source), server: server}
+		conn.source.reservedCount.Store(1)
+		_, key := conn.chooseHandshakeQueue()
+		keys[key] = true
+	}
+	require.Len(t, keys, 2)
+}

@@ -132,6 +132,9 @@ tenants: [{name: acme}, {name: hobby}]`
 	require.NotZero(t, current.ResolveModel(current.FindTenant("acme").ID, "latest", nil))
 	require.Zero(t, current.ResolveModel(current.FindTenant("hobby").ID, "latest", nil))
 	mustApplyFile(t, current, "tenants: [{name: hobby, suspended: true}]", false)
+	mustApplyFile(t, current, "models: [{name: other, tenants: [acme]}]", false)
+	_, err := applyFile(t, current, "models: [{name: latest, routes: {ft: 1}, tenants: [hobby]}]", false)
+	require.ErrorContains(t, err, `model "latest" would open the private model "llama"`)
 }
 
 func TestLaterContractNeedsAccessToItsPool(t *testing.T) {

@@ -44,7 +44,7 @@ func ApplyModels(specs []ModelSpec, prune bool, applyTenants Command) Command {
 		})
 		next := current.Apply(change)
 		if len(change.ListedModels) > 0 {
-			if err := checkReferences(next); err != nil {
+			if err := checkReferences(current, next); err != nil {
 				return err
 			}
 		}
@@ -113,11 +113,17 @@ func listReferences(model *catalog.ListedModel) (names []string) {
 	return names
 }
 
-func checkReferences(current *catalog.Catalog) error {
-	for index := range current.ListedModels {
-		model := &current.ListedModels[index]
+// checkReferences refuses an invalid reference, unless its model is unchanged and had the same error before.
+func checkReferences(before, after *catalog.Catalog) error {
+	for index := range after.ListedModels {
+		model := &after.ListedModels[index]
 		for _, name := range listReferences(model) {
-			if err := checkReference(current, model, name); err != nil {
+			err := checkReference(after, model, name)
+			if err == nil {
+				continue
+			}
+			stored := before.GetListedModel(model.ID)
+			if !reflect.DeepEqual(stored, model) || fmt.Sprint(checkReference(before, stored, name)) != err.Error() {
 				return err
 			}
 		}

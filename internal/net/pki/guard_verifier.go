@@ -133,9 +133,9 @@ func (v *GuardVerifier) verifyCertificate(peer certificateID, peerAddress string
 }
 
 // queryGuards accepts peer as soon as it and the guards that know of no revocation are a majority, so that a revoked
-// guard cannot exclude the others. Short of that, one report of a revocation refuses it, unless a third guard reports
-// its author as revoked. Without any report it is accepted, because a client that reaches only one guard must get a
-// status.
+// guard cannot exclude the others. Short of that, one report of a revocation refuses it, unless the reporters are
+// outnumbered and a third guard reports each as revoked. Without any report it is accepted, because a client that
+// reaches only one guard must get a status.
 func (v *GuardVerifier) queryGuards(peer certificateID, peerAddress string) error {
 	answers, queryCount := make(chan revocationAnswer, len(v.urls)), 0
 	for _, guardURL := range v.urls {
@@ -158,7 +158,8 @@ func (v *GuardVerifier) queryGuards(peer certificateID, peerAddress string) erro
 		}
 	}
 	for _, reporter := range reporters {
-		if !slices.ContainsFunc(acceptingURLs, func(third *url.URL) bool { return v.queryGuard(third, reporter).isRevoked }) {
+		reportsReporter := func(third *url.URL) bool { return v.queryGuard(third, reporter).isRevoked }
+		if len(reporters) >= len(acceptingGuards) || !slices.ContainsFunc(acceptingURLs, reportsReporter) {
 			return fmt.Errorf("certificate %q is revoked, according to guard %q", peer.name, reporter.name)
 		}
 	}

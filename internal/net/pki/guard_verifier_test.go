@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -109,4 +110,17 @@ func TestGuardVerifierEndsAnOpenConnection(t *testing.T) {
 	time.Sleep(1100 * time.Millisecond)
 	require.ErrorContains(t, guards[0].sendRequest(client), "is revoked")
 	require.EqualValues(t, 1, guards[0].requestCount.Load())
+}
+
+func TestGuardVerifierRefusesTwoRevokedGuardsThatReportTheOthers(t *testing.T) {
+	guards, client := startTestGuards(t, 5)
+	for _, revoked := range []int{0, 1} {
+		for _, valid := range []int{2, 3, 4} {
+			guards[valid].revokeName("guard-"+strconv.Itoa(revoked), math.MaxInt64)
+			guards[revoked].revokeName("guard-"+strconv.Itoa(valid), math.MaxInt64)
+		}
+	}
+	require.ErrorContains(t, guards[0].sendRequest(client), "is revoked")
+	require.Zero(t, guards[0].requestCount.Load())
+	require.NoError(t, guards[2].sendRequest(client))
 }
