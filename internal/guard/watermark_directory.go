@@ -61,7 +61,7 @@ func claimWatermarkDirectory(directory, owner string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	defer lockFile.Close()
+	defer func() { _ = lockFile.Close() }()
 	if err := unix.Flock(int(lockFile.Fd()), unix.LOCK_EX); err != nil {
 		return "", fmt.Errorf("lock %s: %w", lockFile.Name(), err)
 	}
