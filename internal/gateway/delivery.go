@@ -56,6 +56,16 @@ func (g *gateway) GetOutputRoom(request *lifecycle.Request) int {
 	}
 }
 
+// GetUnsentBytes implements lifecycle.Output.
+func (g *gateway) GetUnsentBytes(request *lifecycle.Request) int {
+	x := request.Attachment.(*exchange)
+	byteCount := x.conn.GetUnsentBytes() + len(x.partialEvent)
+	if x.isMultiplexed {
+		byteCount += x.conn.GetConn().GetUnsentBytes()
+	}
+	return byteCount
+}
+
 // GetMaxChunkBytes implements lifecycle.Output.
 func (g *gateway) GetMaxChunkBytes(request *lifecycle.Request) int {
 	if g.getOutputPressure(request.Attachment.(*exchange).account) >= smallChunkThresholdBytes {

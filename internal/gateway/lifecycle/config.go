@@ -74,6 +74,8 @@ type Output interface {
 	ReleaseBody(*Request)
 	// GetOutputRoom returns how many more bytes the request's client may be given now.
 	GetOutputRoom(*Request) int
+	// GetUnsentBytes returns at least the count of bytes from Deliver that the kernel has not accepted.
+	GetUnsentBytes(*Request) int
 	// GetMaxChunkBytes returns the largest part that the client may be given at once, or 0 for a whole block.
 	GetMaxChunkBytes(*Request) int
 	// ConfirmClient reports whether all the client's input from before the first call has been read, without a disconnect.

@@ -8,6 +8,10 @@ import (
 	"github.com/floorguard/floorguard/internal/storage/resultstore"
 )
 
+// offsetAckInterval is the time between a running stream's offsets. The last one is its bill if the gateway is silent
+// when request_timeout or the output ends it.
+const offsetAckInterval = time.Second
+
 // Delivery is the output that a Request has for its client. The Output only reads it.
 type Delivery struct {
 	// HasOutput says that the worker returned all output: Response, or what was passed to Output.Deliver.
@@ -30,6 +34,7 @@ type Delivery struct {
 	// RetryAfter is the model server's hint with its refusal, or 0.
 	RetryAfter       time.Duration
 	firstContentTime protocol.Time
+	nextOffsetAckAt  time.Duration
 }
 
 // getFirstContentTime returns the cluster time at which a stream first delivered generated content, or 0.
@@ -109,6 +114,19 @@ func (o *outputReader) deliverChunk(request *Request, chunk *protocol.Chunk) {
 			request.recordBufferedOutput(o.now)
 		}
 		acknowledgeContent(request)
+		d.nextOffsetAckAt = o.now + offsetAckInterval
+	} else if d.HasDeliveredContent && o.now >= d.nextOffsetAckAt && request.call.getAssignment() != 0 {
+		o.acknowledgeSentBytes(request)
+	}
+}
+
+// acknowledgeSentBytes omits the unsent output, which is lost if the gateway fails.
+func (o *outputReader) acknowledgeSentBytes(request *Request) {
+	request.Delivery.nextOffsetAckAt = o.now + offsetAckInterval
+	if link := request.call.getLink(); link != nil {
+		ack := newContentAck(request, true)
+		ack.DeliveredBytes -= min(uint64(o.output.GetUnsentBytes(request)), ack.DeliveredBytes)
+		link.queueAck(ack, 0)
 	}
 }
 

@@ -74,6 +74,7 @@ type harness struct {
 	acks            []protocol.Ack
 	ackMessageCount int
 	isClientFull    bool
+	unsentBytes     int
 	hasUnreadInput  bool
 	isWindowClosed  bool
 	// handleWorkerFrame, unless nil, takes the frames to workers instead of the fields above.
@@ -434,6 +435,8 @@ func (h *harness) GetOutputRoom(*Request) int {
 	}
 	return 4 * protocol.OutputBlockBytes
 }
+
+func (h *harness) GetUnsentBytes(*Request) int { return h.unsentBytes }
 
 func (h *harness) GetMaxChunkBytes(*Request) int { return 0 }
 

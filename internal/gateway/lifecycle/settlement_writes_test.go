@@ -61,6 +61,22 @@ func TestNoContentIsReportedForAClientThatHadLeft(t *testing.T) {
 	require.Empty(t, h.acks, "the gateway may fail before it retracts this")
 }
 
+func TestRunningStreamReportsItsSentBytesEachInterval(t *testing.T) {
+	const event, eventInterval, unsentBytes = "event", offsetAckInterval / 4, 7
+	h, request := newHarness(t, 1, RouteAuto), newRequest(assuredTenant)
+	request.Attempt.Stream, h.unsentBytes = true, unsentBytes
+	running := h.startRunning(request)
+	for index := range 10 {
+		h.pushChunk(running, index*len(event), []byte(event), true)
+		h.runFor(eventInterval)
+	}
+	var offsets []int
+	for _, ack := range h.acks {
+		offsets = append(offsets, int(ack.DeliveredBytes))
+	}
+	require.Equal(t, []int{len(event), 5*len(event) - unsentBytes, 9*len(event) - unsentBytes}, offsets)
+}
+
 func TestResponseOfWhichNothingWasWrittenIsNotDelivered(t *testing.T) {
 	for _, test := range []struct {
 		isKeyless              bool

@@ -144,8 +144,11 @@ func (l *Leader) getResultWatermark(retentionWatermark protocol.Window) protocol
 		resultRetention = max(resultRetention, worker.ResultRetention)
 	}
 	settings := &l.catalog.Settings
-	return retentionWatermark.Start().Add(settings.RequestIDRetention - settings.RequestTimeout).
-		Add(-resultRetention).Window()
+	oldestCompletion := retentionWatermark.Start().Add(settings.RequestIDRetention - resultRetention)
+	if oldestCompletion <= l.catalog.TimeoutDecrease.GetLatestMarginEnd() { // Its ticket may be of any window.
+		return 0
+	}
+	return oldestCompletion.Add(-settings.RequestTimeout).Window()
 }
 
 // getAcknowledgedVersion returns the latest version of the plans that a shard has reported as committed.

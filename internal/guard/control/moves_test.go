@@ -86,3 +86,20 @@ func TestFormerOwnerOutlastsItsUnfetchedResults(t *testing.T) {
 	c.run(protocol.MaxAttemptAge + 2*time.Second)
 	require.Equal(t, catalog.OwnerExpired, c.catalog.Ownerships.GetOwners(1)[0].State)
 }
+
+func TestFormerOwnerOutlastsAResultFromBeforeADecreaseOfTheTimeout(t *testing.T) {
+	const timeout, resultRetention = time.Minute, time.Minute
+	c := newFullCluster(t, 0)
+	c.catalog.Settings.RequestTimeout, c.catalog.Settings.RequestIDRetention = timeout, timeout
+	c.registerWorker(resultRetention)
+	require.NoError(t, c.step(control.MoveTenant("t0", 1)))
+	c.acknowledgePlans(1)
+	c.acknowledgePlans(0)
+	c.run(timeout) // A ticket of the former owner can complete now.
+	settings := catalog.Settings{RequestTimeout: time.Second, QueueTimeout: time.Second, RequestIDRetention: timeout}
+	require.NoError(t, c.step(control.SetSettings(settings)))
+	c.run(resultRetention)
+	require.Equal(t, catalog.OwnerSealed, c.catalog.Ownerships.GetOwners(1)[0].State)
+	c.run(protocol.MaxAttemptAge + catalog.ReservationLease + 2*time.Second)
+	require.Equal(t, catalog.OwnerExpired, c.catalog.Ownerships.GetOwners(1)[0].State)
+}

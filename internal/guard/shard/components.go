@@ -14,17 +14,17 @@ type stepState struct {
 	now             protocol.Time    // the ledger's cluster time
 	elapsed         time.Duration    // the time base of all timers
 	shedsBestEffort bool             // see Leader.ShedBestEffort
-	// minStreamTimeoutAt gives the assigned streams a whole margin after a decrease of request_timeout.
+	// minStreamTimeoutAt gives the assigned streams from before the catalog's TimeoutDecrease its whole margin, up to
+	// its PreviousTimeout.
 	minStreamTimeoutAt time.Duration
-	// previousTimeout is the request_timeout before that decrease. The margin extends no ticket beyond it.
-	previousTimeout time.Duration
 }
 
 func (s *stepState) getTimeLeft(state *ledger.Ticket) time.Duration {
 	age := s.getAge(state.Arrival)
 	timeLeft := s.catalog.Settings.RequestTimeout - age
-	if s.elapsed < s.minStreamTimeoutAt && state.Stream && state.Assignment != 0 {
-		return max(timeLeft, min(s.minStreamTimeoutAt-s.elapsed, s.previousTimeout-age))
+	decrease := &s.catalog.TimeoutDecrease
+	if s.elapsed < s.minStreamTimeoutAt && state.Stream && state.Assignment != 0 && state.Arrival <= decrease.Time {
+		return max(timeLeft, min(s.minStreamTimeoutAt-s.elapsed, decrease.PreviousTimeout-age))
 	}
 	return timeLeft
 }

@@ -209,6 +209,7 @@ func (l *Leader) runStep(input *Input) {
 	if plans != nil {
 		l.log.append(plans)
 	}
+	l.startTimeoutMargin(&current.TimeoutDecrease, previousTime)
 	l.setCatalog(current)
 	if plans != nil {
 		l.evictor.pruneExpiredOwners()
@@ -249,6 +250,15 @@ func (l *Leader) endStep() {
 	l.evictor.evictIfDue()
 }
 
+// startTimeoutMargin starts the margin of a decrease that is new to this leader, unless an earlier one has outlasted
+// it. previousTime is the ledger's before the step.
+func (l *Leader) startTimeoutMargin(decrease *catalog.TimeoutDecrease, previousTime protocol.Time) {
+	if previous := l.step.catalog; previous == nil && previousTime < decrease.GetLatestMarginEnd() ||
+		previous != nil && previous.TimeoutDecrease != *decrease {
+		l.step.minStreamTimeoutAt = l.step.elapsed + decrease.Margin
+	}
+}
+
 // setCatalog brings the volatile state and the scheduler up to date with the step's catalog.
 func (l *Leader) setCatalog(current *catalog.Catalog) {
 	previous, previousTime := l.step.catalog, l.step.now
@@ -259,9 +269,6 @@ func (l *Leader) setCatalog(current *catalog.Catalog) {
 	l.admitter.EarliestTime, l.admitter.LatestTime = current.GetTimeBounds()
 	if previous == nil {
 		l.restorer.restoreTickets()
-	} else if timeout := current.Settings.RequestTimeout; timeout < previous.Settings.RequestTimeout {
-		l.step.minStreamTimeoutAt = l.step.elapsed + protocol.GetTimeoutMargin(timeout)
-		l.step.previousTimeout = previous.Settings.RequestTimeout
 	}
 	if previous == nil || !previous.Workers.IsSame(current.Workers) {
 		l.workers.setCatalog(previous, current)

@@ -9,7 +9,6 @@ import (
 	"github.com/floorguard/floorguard/internal/guard/shard"
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/catalog"
-	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 func TestWorkerOfAStreamGetsAWholeMarginBeforeTheTimeout(t *testing.T) {
@@ -62,17 +61,55 @@ func TestDecreaseOfTheTimeoutExtendsNoStream(t *testing.T) {
 }
 
 func TestStreamKeepsItsMarginAfterASecondDecrease(t *testing.T) {
-	knownbug.ExpectFailure(t, "only the last request_timeout bounds the margin", func(t *testing.T) {
-		f := newFixture(t, 1000)
-		attempt := f.newAttempt("stream")
-		attempt.Stream = true
-		f.send(1, protocol.ShardRequest{Attempts: []protocol.Attempt{attempt}})
+	f := newStreamFixture(t)
+	f.runWithTimeout(time.Minute, 16*time.Second)
+	f.runWithTimeout(9*time.Second, 200*time.Millisecond)
+	f.runWithTimeout(8*time.Second, 500*time.Millisecond)
+	require.Equal(t, protocol.CodeNone, f.getStreamCause())
+	f.runWithTimeout(8*time.Second, 700*time.Millisecond)
+	require.Equal(t, protocol.CodeTimeout, f.getStreamCause())
+}
+
+func TestStreamKeepsItsMarginAfterADecreaseAndAnElection(t *testing.T) {
+	// With 0, the former leader has not seen the decrease.
+	for _, electionDelay := range []time.Duration{0, 200 * time.Millisecond} {
+		f := newStreamFixture(t)
 		f.runWithTimeout(time.Minute, 16*time.Second)
-		f.runWithTimeout(9*time.Second, 200*time.Millisecond)
+		f.runWithTimeout(8*time.Second, electionDelay)
+		f.elect()
+		f.stops = nil
 		f.runWithTimeout(8*time.Second, 500*time.Millisecond)
-		require.Equal(t, protocol.CodeNone, f.query(2, protocol.QueryLookup, "stream").Outcome.Cause,
-			"only the last request_timeout bounds the margin")
-	})
+		require.Equal(t, protocol.CodeNone, f.getStreamCause())
+		require.InDelta(t, time.Second, f.stops[0].TimeLeft, float64(200*time.Millisecond))
+		require.NotEqual(t, protocol.StopTimeout, f.stops[len(f.stops)-1].Reason)
+		f.runWithTimeout(8*time.Second, time.Second)
+		require.Equal(t, protocol.StopTimeout, f.stops[len(f.stops)-1].Reason)
+	}
+}
+
+func TestElectionLongAfterADecreaseExtendsNoStream(t *testing.T) {
+	f := newStreamFixture(t)
+	f.runWithTimeout(8*time.Second, 7800*time.Millisecond)
+	f.commitStream("other") // The ledger's time advances only with a record.
+	f.elect()
+	f.runWithTimeout(8*time.Second, 400*time.Millisecond)
+	require.Equal(t, protocol.CodeTimeout, f.getStreamCause())
+}
+
+func newStreamFixture(t *testing.T) *fixture {
+	f := newFixture(t, 1000)
+	f.commitStream("stream")
+	return f
+}
+
+func (f *fixture) commitStream(requestID string) {
+	attempt := f.newAttempt(requestID)
+	attempt.Stream = true
+	f.send(1, protocol.ShardRequest{Attempts: []protocol.Attempt{attempt}})
+}
+
+func (f *fixture) getStreamCause() protocol.Code {
+	return f.query(2, protocol.QueryLookup, "stream").Outcome.Cause
 }
 
 // runWithTimeout sets request_timeout, and runs for duration with a live gateway.

@@ -104,6 +104,8 @@ type Change struct {
 	ListedModels []ListedModel
 	// WorkerCells replace the catalog's entries of the same workers. RemovedWorkers applies afterwards.
 	WorkerCells []WorkerCell
+	// TimeoutDecrease is set only in a snapshot, and encoded from cluster version 1.
+	TimeoutDecrease TimeoutDecrease
 	// Checkpoint does not alter the catalog.
 	Checkpoint CheckpointPart
 }
@@ -221,6 +223,11 @@ func (h *Change) Code(c *codec.Coder) {
 	} else if c.IsDecoding() {
 		h.Clocks.Corrections = nil
 	}
+	if h.ClusterVersion >= timeoutDecreaseVersion {
+		h.TimeoutDecrease.Code(c)
+	} else if c.IsDecoding() {
+		h.TimeoutDecrease = TimeoutDecrease{}
+	}
 }
 
 // Catalog is the control state after some change. The zero value is empty.
@@ -233,6 +240,7 @@ type Catalog struct {
 	LastWorkerID       protocol.WorkerID
 
 	Settings         Settings
+	TimeoutDecrease  TimeoutDecrease
 	Members          []Member
 	Shards           []Shard
 	Tenants          List[Tenant]
@@ -307,6 +315,7 @@ func (c *Catalog) applyChange(change *Change, reusesWorkers bool) *Catalog {
 	for _, settings := range change.Settings {
 		next.Settings = settings.clampDurations()
 	}
+	next.TimeoutDecrease = c.getTimeoutDecrease(change, next.Settings.RequestTimeout)
 	next.Members = merge(c.Members, change.Members, func(m *Member) uint64 { return m.ID })
 	next.Shards = merge(c.Shards, change.Shards, func(s *Shard) uint64 { return uint64(s.ID) })
 	next.Tenants = Put(c.Tenants, change.Tenants...)
@@ -387,6 +396,7 @@ func (c *Catalog) Snapshot() *Change {
 		RenewedAt:        c.RenewedAt,
 		LastWorkerID:     c.LastWorkerID,
 		Settings:         []Settings{c.Settings},
+		TimeoutDecrease:  c.TimeoutDecrease,
 		Members:          c.Members,
 		Shards:           c.Shards,
 		Tenants:          c.Tenants.ToSlice(),

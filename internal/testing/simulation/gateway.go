@@ -170,6 +170,9 @@ func (g *gateway) ConfirmClient(request *lifecycle.Request) bool {
 // MayResetBeDelayed implements lifecycle.Output.
 func (*gateway) MayResetBeDelayed(*lifecycle.Request) bool { return false }
 
+// GetUnsentBytes implements lifecycle.Output.
+func (*gateway) GetUnsentBytes(*lifecycle.Request) int { return 0 }
+
 // GetMaxChunkBytes implements lifecycle.Output.
 func (g *gateway) GetMaxChunkBytes(*lifecycle.Request) int { return 0 }
 

@@ -160,7 +160,7 @@ func (h *Host) Advance(now protocol.Time) {
 		case job.phase == phaseQueued:
 			h.rejectJob(now, job)
 		case job.phase == phaseCancelling && job.isEndedByOutput() && job.awaitsAcks() && !job.delivery.isExecutorOverdue:
-			job.delivery.isExecutorOverdue, job.deadline = true, now.Add(ackTimeout)
+			job.delivery.isExecutorOverdue, job.deadline = true, job.getAckDeadline(now)
 			h.timers.Schedule(&job.timer, job.deadline)
 		default:
 			h.abortJob(now, job, protocol.CodeTimeout)

@@ -99,7 +99,7 @@ func (h *Host) Complete(now protocol.Time, job *Job, completion Completion) {
 		h.finishCompletion(now, job, body)
 	case job.awaitsAcks():
 		job.phase = phaseAwaitingAcks
-		job.deadline = now.Add(ackTimeout)
+		job.deadline = job.getAckDeadline(now)
 		h.timers.Schedule(&job.timer, job.deadline)
 	default:
 		h.finishJob(now, job, body)

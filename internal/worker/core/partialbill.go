@@ -11,6 +11,13 @@ import (
 // A stream that its own output ends (Job.isEndedByOutput) is billed for the events that a gateway has
 // written to a client. A slow client may be far behind the executor, so the outcome waits for the gateways' offsets.
 
+const (
+	// maxOffsetWait bounds the wait for a gateway's offset. The bill then uses its last periodic one.
+	maxOffsetWait = 2 * time.Second
+	// minTimeLeftForOffsets is the least time until the timeout of which a part can hold a round trip to a gateway.
+	minTimeLeftForOffsets = 100 * time.Millisecond
+)
+
 // contentMark is the count of completion tokens at the end of an event with generated content.
 type contentMark struct {
 	endOffset, tokenCount uint32
@@ -43,6 +50,8 @@ type streamDelivery struct {
 	isExecutorOverdue bool
 	// marginStart is the start of the job's protocol.GetTimeoutMargin.
 	marginStart protocol.Time
+	// timeoutAt is when the leader fails the ticket unbilled.
+	timeoutAt protocol.Time
 }
 
 func (j *Job) isEndedByOutput() bool {
@@ -57,14 +66,27 @@ func (j *Job) setTimeoutMargin(start protocol.Time) {
 // applyTimeLeft takes Stop.TimeLeft. Assignment.Timeout gives too short a margin for a ticket that has waited, and too
 // late a deadline after a late Dispatch or a decrease of request_timeout.
 func (h *Host) applyTimeLeft(now protocol.Time, job *Job, timeLeft time.Duration) {
-	switch job.phase {
-	case phaseRunning:
+	job.delivery.timeoutAt = min(job.delivery.timeoutAt, now.Add(timeLeft))
+	switch {
+	case job.phase == phaseRunning:
 		job.deadline = min(job.deadline, now.Add(timeLeft))
 		job.setTimeoutMargin(min(job.delivery.marginStart, now))
-	case phaseCancelling:
+	case job.phase == phaseCancelling && !job.delivery.isExecutorOverdue:
 		h.limitOutcomeWait(job, now, now.Add(timeLeft))
-	default:
+	case job.phase == phaseCancelling || job.phase == phaseAwaitingAcks:
+		job.deadline = min(job.deadline, job.getAckDeadline(now))
+		h.timers.Schedule(&job.timer, job.deadline)
 	}
+}
+
+// getAckDeadline returns the end of a wait for Acks that starts at now. The wait for offsets leaves an eighth of the
+// time until timeoutAt for the outcome to reach the leader.
+func (j *Job) getAckDeadline(now protocol.Time) protocol.Time {
+	timeLeft := j.delivery.timeoutAt.Sub(now)
+	if !j.isEndedByOutput() || timeLeft < minTimeLeftForOffsets {
+		return now.Add(ackTimeout)
+	}
+	return now.Add(min(timeLeft-timeLeft/8, maxOffsetWait))
 }
 
 // limitOutcomeWait makes a stopped stream wait for its executor only until halfway from start to

@@ -48,7 +48,7 @@ func TestStreamThatItsOutputEndsIsBilledForItsDeliveredEvents(t *testing.T) {
 		f.host.Complete(f.now, f.jobs[1], test.completion)
 		require.Zero(t, f.worker.GetUsedSlots(), "%s: the slot does not wait for the gateway", name)
 		if test.deliveredBytes < 0 {
-			f.advanceTime(time.Second)
+			f.advanceTime(2 * time.Second)
 		} else {
 			acks.Answered.Ticket = 1
 			acks.Acks[0].HasDeliveredContent, acks.Acks[0].DeliveredBytes = test.deliveredBytes > 0, uint64(test.deliveredBytes)
@@ -215,19 +215,32 @@ func TestStreamInItsMarginWaitsForItsGatewaysOffset(t *testing.T) {
 }
 
 func TestStreamIsBilledInFullAfterItsGatewaysPause(t *testing.T) {
-	knownbug.ExpectFailure(t, "the bill uses the gateway's last offset", func(t *testing.T) {
-		f := stopStreamWithLateGateway(time.Second, 800*time.Millisecond, true)
-		require.EqualValues(t, 2, f.Results[1].Outcome.CompletionTokens, "the bill uses the gateway's last offset")
-	})
+	for _, isExecutorStopped := range []bool{false, true} {
+		f := stopStreamWithLateGateway(time.Second, 800*time.Millisecond, isExecutorStopped)
+		require.EqualValues(t, 2, f.Results[1].Outcome.CompletionTokens, "isExecutorStopped=%t", isExecutorStopped)
+	}
 }
 
 func TestStreamWithASilentGatewayIsBilledBeforeItsTimeout(t *testing.T) {
-	knownbug.ExpectFailure(t, "the wait for the gateway outlasts the timeout", func(t *testing.T) {
-		const timeLeft = 400 * time.Millisecond
+	const timeLeft = 400 * time.Millisecond
+	for _, isTimeoutLowered := range []bool{false, true} {
 		f := newStreamingFixture()
-		f.advanceTime(f.jobs[1].Assignment.Timeout - timeLeft)
+		if !isTimeoutLowered {
+			f.advanceTime(f.jobs[1].Assignment.Timeout - timeLeft)
+		}
 		f.host.Complete(f.now, f.jobs[1], core.Completion{Failed: true, IsInvalidOutput: true})
+		if isTimeoutLowered {
+			f.sendTimeLeft(timeLeft)
+		}
 		f.advanceTime(timeLeft - time.Millisecond)
-		require.True(t, f.Results[1].Outcome.Billed, "the wait for the gateway outlasts the timeout")
+		require.Contains(t, f.Results, uint64(1), "isTimeoutLowered=%t", isTimeoutLowered)
+		require.True(t, f.Results[1].Outcome.Billed)
+	}
+}
+
+func TestStreamIsBilledInFullAfterAPauseBeyondItsMargin(t *testing.T) {
+	knownbug.ExpectFailure(t, "the bill uses the gateway's last offset", func(t *testing.T) {
+		f := stopStreamWithLateGateway(time.Second, 3*time.Second, true)
+		require.EqualValues(t, 2, f.Results[1].Outcome.CompletionTokens, "the bill uses the gateway's last offset")
 	})
 }

@@ -76,6 +76,7 @@ func (h *Host) startJob(now protocol.Time, job *Job, body []byte) {
 	job.phase = phaseRunning
 	job.start = now
 	job.deadline = job.arrival.Add(job.Assignment.Timeout)
+	job.delivery.timeoutAt = job.deadline
 	job.setTimeoutMargin(job.deadline.Add(-protocol.GetTimeoutMargin(job.Assignment.Timeout)))
 	job.outcome.WorkerQueue = now.Sub(job.arrival)
 	worker.running[job.Assignment.Priority].pushBack(job)
