@@ -65,3 +65,15 @@ Two promises meet in a stream that fails after output: a failure is not billed, 
 All remain, as known issues. For preemption, no rule on the worker keeps every promise. Let best-effort streams that have delivered output hold all slots, and a conforming request arrive.
 It must start (P7) within the slots (P3), so a stream fails. Billing that stream bills a failure, and not billing it makes its output free. The state is avoidable only by lending no floor's slots to streams,
 or by withholding a best-effort stream's output until its end. So the billing promise must say which of its two rules yields.
+
+## The narrow rule for preemption, measured
+
+`experiments/bill-own-preemption.patch` bills the delivered part of a stream that an in-floor request of its own tenant preempts. One tenant sent ten flex streams at a time to 8 slots for 8 s, beside about 3 in-floor requests a second. Each cell is one run, with 24 preempted streams.
+
+| In-floor requests from | Without the patch | With it |
+|---|---|---|
+| The same tenant | 1,786 tokens free | 2,133 tokens billed, in 24 failed streams |
+| A second tenant | 1,948 tokens free | 1,909 tokens free |
+
+The first row is also the ordinary traffic of a tenant that sends batch work beside its contract: it would pay for 24 responses that the scheduler truncated, and again for their retries. The second row shows that a customer with two tenants keeps all the free output. So the patch was not kept.
+The attempt also showed that `TestStreamThatItsTenantPreemptsIsBilled` could not have passed, because its Acks named another tenant than its stream. It now passes with the patch.

@@ -4,5 +4,5 @@
 - **Symptom:** After a decrease of `request_timeout` from 25 s to 24 s, a stream on a paused worker ended at 26.65 s, against P4.
 - **Cause:** The margin after a decrease had no upper bound.
 - **Fix:** It ends at the latest with the previous `request_timeout`.
-- **Cost:** A second decrease within that margin fails the streams that are older than the first new value unbilled (`TestStreamKeepsItsMarginAfterASecondDecrease`, expected to fail).
+- **Cost:** A second decrease within that margin fails the streams that are older than the first new value unbilled. [Fixed since](decrease-of-the-timeout-is-forgotten.md).
 - **Test:** `TestDecreaseOfTheTimeoutExtendsNoStream`.

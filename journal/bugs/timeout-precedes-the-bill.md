@@ -10,5 +10,5 @@
 - **Considered, not built:** Waiting for the worker after the timeout breaks P4. An early `StopTimeout` ends requests that could still complete, and makes a worker of 0.4.0 drop bills that it would have made.
 - **Cost:** One `Stop` every 300 ms for a stream in its margin. The leader counts an uncancellable stream's slot as free up to 2.5 s earlier; the worker still enforces its slots.
   A stream that is older than a lowered timeout ends at its next token, or after at most 5 s. The margin is now at least 125 ms, or half of the job's time.
-- **Limit:** A leader that is elected within that margin does not know of the decrease, and fails the overdue streams unbilled.
+- **Limit:** A leader that was elected within that margin did not know of the decrease, and failed the overdue streams unbilled. [Fixed since](decrease-of-the-timeout-is-forgotten.md).
 - **Test:** `TestStoppedStreamIsBilledBeforeTheTimeoutOfItsTicket`, `TestCancelledStreamIsBilledBeforeALoweredTimeout`, `TestWorkerOfAStreamGetsAWholeMarginBeforeTheTimeout`.

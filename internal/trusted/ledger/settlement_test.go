@@ -9,6 +9,7 @@ import (
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/record"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 	"github.com/floorguard/floorguard/internal/trusted/ledger"
 )
 
@@ -120,6 +121,25 @@ func TestTenantWithUnfetchedResultsLeavesRoomForOthers(t *testing.T) {
 	require.Equal(t, tenantLimit, state.GetUnsettledCount())
 	require.NoError(t, state.Apply(completeTicket(t, state, 3, false)))
 	require.NoError(t, state.Apply(completeTicket(t, state, 2, true)))
+}
+
+func TestRoomForUnfetchedResultsIsIndependentOfOtherTenants(t *testing.T) {
+	const reason = "another tenant's results took the room"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		state := newLedger(t, 1, 1)
+		state.ClusterVersion = 1
+		for range 1 << 12 {
+			completeTicket(t, state, 2, false)
+		}
+		account, _ := state.FindAccount(2, 1)
+		require.True(t, state.HasUnsettledRoom(account))
+		other := *state.FindUnsettled(completeTicket(t, state, 1, false).Ticket)
+		for range 1 << 20 {
+			other.Ticket++
+			state.InsertUnsettled(&other)
+		}
+		require.True(t, state.HasUnsettledRoom(account), reason)
+	})
 }
 
 func TestResultBeyondAnAccountsRoomCanBeCredited(t *testing.T) {

@@ -17,7 +17,6 @@ func TestStreamThatItsTenantPreemptsIsBilled(t *testing.T) {
 	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
 		_, config := startEngine(t, "/metrics")
 		f := startFixture(t, config, 1, 0)
-		f.tenant = 7
 		id := f.submitRequest(protocol.EndpointChatCompletions, `{"stream":true}`)
 		f.waitUntil("the first token", func() bool { return f.replies.Streams[id] != "" })
 		f.priority, f.preempts = protocol.PriorityConforming, true
