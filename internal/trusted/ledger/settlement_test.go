@@ -133,7 +133,7 @@ func TestRoomForUnfetchedResultsIsIndependentOfOtherTenants(t *testing.T) {
 		}
 		account, _ := state.FindAccount(2, 1)
 		require.True(t, state.HasUnsettledRoom(account))
-		other := *state.FindUnsettled(completeTicket(t, state, 1, false).Ticket)
+		other := *state.FindUnsettled(completeTicket(t, state, 3, false).Ticket)
 		for range 1 << 20 {
 			other.Ticket++
 			state.InsertUnsettled(&other)
