@@ -159,6 +159,8 @@ func (g *gateway) GetOutputRoom(*lifecycle.Request) int { return math.MaxInt }
 
 func (*gateway) GetMaxChunkBytes(*lifecycle.Request) int { return 0 }
 
+func (*gateway) GetUnsentBytes(*lifecycle.Request) int { return 0 }
+
 // ReadResultStore is never called, because the catalog has no shared store.
 func (*gateway) ReadResultStore(lifecycle.StoreRead) {}
 
