@@ -50,3 +50,5 @@ Both late requests of the second row were unary, beside an assured prompt of 99,
 So the patch counts queued unary jobs for the early rejection, and a prompt estimated at over two thirds of its deadline waits for a running one as long as its assignment allows.
 In 18 simulated seeds that changed 61 late of 1,500 to 54, and 115 slow streams of 22,300 to 137, which is within the variation between variants.
 Of the last row's failures, one was a single late request, and the other a violation of P10. Neither was traced.
+
+On `1efb8982`, two runs of three passed. The third had [another cause](credit-wait-makes-a-long-prompt-late.md).

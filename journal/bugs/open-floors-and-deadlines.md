@@ -21,7 +21,7 @@ Requests that cannot be on the former shard already avoid it. `TestKeylessAndTim
 In those 2 s the former shard can have counts of the current window, which P3 needs.
 
 For any other key, the surviving nodes have the same state whether or not the lost majority admitted it. Admitting it breaks P5 in one case, and refusing it breaks P1 in the other. A surviving minority may lack the entry.
-So only a copy of the IDs before the move ends can fix this, up to 86 GB for each replica (`../tenant-moves.md`). A filter would still refuse its false positives. That copy is possible, and was not built.
+So only a copy of the IDs before the move ends can fix this, up to 86 GB for each replica (`../tenant-moves.md`). A filter would still refuse its false positives. A [prototype](moved-tenant-needs-former-majority.md) of that copy passes the test, but holds only 76,800 IDs.
 
 ## Repeated pauses of a leader
 

@@ -114,6 +114,21 @@ func TestOldUnaryJobStopsBestEffortStartsUntilItsDeadline(t *testing.T) {
 	assert.Equal(t, []uint64{1, 2, 3}, f.started)
 }
 
+func TestWaitForCreditsLeavesACoveredPromptItsDeadline(t *testing.T) {
+	const reason = "the prompt starts too late for its deadline"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		// P7 covers idleTime, which is under 2/3 of deadline. A loaded server needs loadedTime for the same prompt.
+		const deadline, idleTime, loadedTime = 8 * time.Second, 5300 * time.Millisecond, 6050 * time.Millisecond
+		f := newBatchingFixture()
+		f.sendDispatch(1, withPrompt(0), func(d *protocol.Dispatch) { d.Assignment.TokenInterval = 100 * time.Millisecond })
+		f.host.HandleFirstToken(f.now, f.jobs[1])
+		f.tokenCounts[1] = 10
+		f.sendDispatch(2, withPrompt(idleTime), withDeadline(deadline))
+		f.advanceTime(deadline - loadedTime)
+		assert.Contains(t, f.started, uint64(2), reason)
+	})
+}
+
 func TestLongConformingPromptLeavesAStreamItsTokenRate(t *testing.T) {
 	knownbug.ExpectFailure(t, "started without credit", func(t *testing.T) {
 		f := newBatchingFixture()
