@@ -1,6 +1,6 @@
 # The state of every bug that was known in 0.4.0
 
-Of 177 rows, 93 are fixed, 42 partly fixed and 42 open. The IDs are those of the list with which the work on 0.4.1 began: a tester's area and number, or K for a bug known before.
+Of 177 rows, 92 are fixed, 43 partly fixed and 42 open. The IDs are those of the list with which the work on 0.4.1 began: a tester's area and number, or K for a bug known before.
 Bugs that were found since are only in [bugs/](bugs) and the [known issues](../README.md#known-issues).
 
 A model that wrote none of the fixes compiled this from the journal. A script checked that each test exists, that no test of a fix is marked as an expected failure, and that each test of an open bug is.
@@ -49,7 +49,7 @@ A fix of another part of the bug does not count as an attempt at the rest.
 | contracts 11 | Fixed | `TestLaterContractNeedsAccessToItsPool` | | | [1](bugs/later-contract-without-access.md) |
 | contracts 12 | Fixed | `TestChangesTakeEffectWhileContractsStartAndEndEverySecond` | | | [1](bugs/staggered-ends-block-apply.md) |
 | contracts 13 | Fixed | `TestPruneRevokesAnyNumberOfKeysAcrossElections` | | | [1](bugs/change-too-large-to-split.md) |
-| contracts 14, core 8 | Partly | `TestAttemptWithoutAModelOnlyRepeatsATicket` | `TestStreamIsReplayedAfterItsSizeLimitWasLowered` | **Neither** | [1](bugs/refusal-hides-a-billed-stream.md) |
+| contracts 14, core 8 | Partly | `TestAttemptWithoutAModelOnlyRepeatsATicket` | `TestStreamIsReplayedAfterItsSizeLimitWasLowered` | Attempt | [1](bugs/refusal-hides-a-billed-stream.md) [2](bugs/lowered-size-limit-refuses-a-replay.md) |
 | contracts 15 | Fixed | `TestDefaultConcurrencyIsThatOfTheTightestPeriod` | | | [1](bugs/apply-checks-only-the-peak.md) |
 | contracts 16 | Fixed | `TestChangeHasOnlyTheFutureContractsThatDiffer` | | | [1](bugs/change-too-large-to-split.md) |
 | contracts 18 | Fixed | `TestApplyShowsAccessForARecreatedTenant` | | | [1](bugs/apply-hides-granted-access.md) |
@@ -113,7 +113,7 @@ A fix of another part of the bug does not count as an attempt at the rest.
 | K2 | Open | | `TestWriteIsCompleteOnlyOnceTheClientHasAcknowledgedIt` | Attempt, proof | [1](bugs/unacknowledged-response-counts-as-fetched.md) |
 | K3 | Fixed | `TestWorkerWithoutADataDirectoryKeepsItsResultsThroughACrashAndWaitsAtAStop` | | | [1](bugs/results-billed-without-a-store.md) |
 | K4 | Open | | `TestStreamThatItsTenantPreemptsIsBilled`; `TestStreamThatEndsWithAnUnlistedErrorAboutItsOutputIsBilled`, `TestStreamWhoseOwnSequencesFillAUnifiedCacheIsBilled` | Attempt, proof; proof | [1](no-free-output.md) |
-| K5 | Fixed | `TestResultBeyondAnAccountsRoomCanBeCredited` | | | [1](bugs/credit-depends-on-other-tenants.md) |
+| K5 | Partly | `TestResultBeyondAnAccountsRoomCanBeCredited` | The new 429: `TestRoomForUnfetchedResultsIsIndependentOfOtherTenants` | **Neither** | [1](bugs/credit-depends-on-other-tenants.md) |
 | K6 | Open | | `TestStreamThatOllamaAbortsIsNotBilled`; a slow server at `request_timeout`, in the same row | Proof; **neither**, only a measurement | [1](no-free-output.md) |
 | K7 | Partly | `TestNoContentIsReportedForAClientThatHadLeft` | `TestResultThatADeadGatewayHasWrittenStaysBilled` | Attempt, proof | [1](bugs/cancellation-bill-of-silent-gateway.md) |
 | K8 | Partly | `TestReplacedSGLangCompletesNoRequestBeforeTheNextHealthCheck` | `TestCompletionOfAReplacedSGLangWithASlowListIsNotBilled`; `TestOtherWeightsUnderTheSameNameAreNotBilled`; `TestCancelledStreamOfAReplacedSGLangIsNotBilled` | Attempt, proof; proof; **neither** | [1](bugs/another-model-is-billed.md) [2](bugs/model-list-check-is-slow-or-stale.md) |
@@ -136,20 +136,20 @@ A fix of another part of the bug does not count as an attempt at the rest.
 | K25 | Open | | `TestPeakKeepsEveryPromise` | Attempt | [1](congestion-collapse.md) [2](tls-peak.md) |
 | K26 | Open | | `TestFloodThroughHAProxyMissesNoFloor`, `TestFloodOnSaturatedCoresDelaysNoContract` | Attempts | [1](balancer.md) [2](bugs/flood-on-saturated-cores.md) |
 | K27 | Open | | `TestSixHundredFortyGatewaysKeepEveryPromise` | Attempt | [1](relays.md) [2](separate-machines.md) |
-| K28 | Open | | `TestMovedTenantOutlivesItsFormerShard` | **Neither**: a copy of the IDs would fix it | [1](bugs/open-floors-and-deadlines.md) |
+| K28 | Open | | `TestMovedTenantOutlivesItsFormerShard` | Attempt | [1](bugs/moved-tenant-needs-former-majority.md) |
 | K29 | Partly | `TestInFloorTicketFailsOnlyOnceEachWorkerIsFull` | `TestAsyncInFloorRequestRunsBesideItsTenantsUnfetchedResults`; `TestJobOfAFullWorkerWaitsForAnotherUntilItsDeadline` | Proof; **neither** | [1](bugs/unfetched-results-refuse-in-floor-requests.md) [2](bugs/busy-worker-returns-a-ticket-to-a-full-one.md) |
 | K30 | Open | | `TestGatewayThatCannotReceiveUsesNoFloor` | Proof | [1](floors-at-the-gateway.md) |
 | K31 | Open | | `TestWorkerFindsTheOnlyGuardWithARouteToControlWithinALease` | Attempt, a wider search; a proof only for the present handshake | [1](worker-search.md) |
 | K32 | Open | | `TestPeakKeepsEveryPromise`, `TestStarvedGatewayDelaysNoContract` | Attempts | [1](where-the-time-goes.md) [2](bugs/starved-gateway.md) |
 | K33 | Partly | `TestConformingRequestsThatBecomeLongAreNotPreempted` | `TestConformingRequestWiderThanAllBurstSlotsIsNotPreempted` | Attempt, proof | [1](bugs/conforming-requests-preempted.md) [2](bugs/wide-requests-delay-contracts.md) |
-| K34 | Open | | `TestUnaryRequestsBesideLongContextsMeetTheirDeadlines` | Attempt | [1](bugs/long-contexts-delay-unary-requests.md) |
+| K34 | Open | | `TestUnaryRequestsBesideLongContextsMeetTheirDeadlines`, `TestWaitForCreditsLeavesACoveredPromptItsDeadline` | Attempts | [1](bugs/long-contexts-delay-unary-requests.md) [2](bugs/credit-wait-makes-a-long-prompt-late.md) |
 | K35 | Partly | `TestBestEffortJobsAddNoPartsToAConformingBatch` | `TestConformingBatchGetsItsWidthWithinAThirdOfItsDeadline` | **Neither** | [1](bugs/flood-narrows-conforming-batch.md) [2](bugs/batch-waits-two-cancel-delays.md) |
 | K36 | Open | | `TestLongConformingPromptLeavesAStreamItsTokenRate` | Attempt | [1](bugs/long-prompt-slows-young-streams.md) |
 | K37 | Partly | `TestSimultaneousBurstsMeetTheirDeadlines`, `TestTurnToLongRequestsWithASlowCommitDelaysNoContract`; both tests were changed | `TestSimultaneousBurstsOnARealClusterMeetTheirDeadlines`, `TestTurnToLongRequestsDelaysNoContractInAnyRun` | Attempts | [1](bugs/bursts-counted-by-their-starts.md) [2](bugs/second-wave-of-a-burst-ends-late.md) [3](bugs/conforming-requests-preempted.md) |
 | K38 | Open | | `TestReserveServesAWholeShareOfSeveralSequences`, `TestFirstWideJobIsOnTimeWithSeveralShards` | Attempts | [1](bugs/reserve-is-one-count.md) [2](bugs/wide-requests-starve-beside-lent-load.md) |
 | K39 | Open | | `TestPromptOverMaxRequestTokensIsNeverAssured` | Proof, for gateways without tokenizers | [1](bugs/uncounted-prompt-text.md) |
 | K40 | Open | | `TestSlowdownOfWorkersDelaysNoRequest`; `TestFullAcceptQueueDelaysNoOtherRequest` | Attempt; proof | [1](scheduler-ablation.md) [2](bugs/open-floors-and-deadlines.md) |
-| K41 | Open | | `TestLongConformingPromptDelaysNoOtherContract`, `TestStartingWorkerDoesNotDelayASharedServer`; `TestCachedPromptDoesNotHoldAClosedSlot`; `TestSilentStreamOfLlamaCppStopsWithinTheCancelDelay` | Attempts, as scripts outside the worker; proof; **neither** | [1](bugs/long-prompt-delays-other-contracts.md) [2](bugs/starting-worker-delays-shared-server.md) [3](bugs/over-limit-jobs-leave-share-early.md) [4](bugs/silent-stream-slow-to-preempt.md) |
+| K41 | Open | | `TestLongConformingPromptDelaysNoOtherContract`, `TestStartingWorkerDoesNotDelayASharedServer`, `TestCachedPromptDoesNotHoldAClosedSlot`; `TestSilentStreamOfLlamaCppStopsWithinTheCancelDelay` | Attempts, the first only as a script; **neither** | [1](bugs/long-prompt-delays-other-contracts.md) [2](bugs/starting-worker-delays-shared-server.md) [3](bugs/over-limit-jobs-leave-share-early.md) [4](bugs/silent-stream-slow-to-preempt.md) |
 | K42 | Partly | `TestRequestAfterAHealedPartitionIsOnTime` | `TestPartialPartitionDelaysNoRequestOfAnotherCell` | Attempt | [1](bugs/healed-link-waits-for-tcp.md) [2](bugs/partial-partition-hides-another-cell.md) |
 | K43 | Partly | `TestScrapeAllocatesLittleForEachContract` | `TestStatusOfFiftyThousandContractsDelaysNoRequest` | Attempt | [1](bugs/scrape-of-many-contracts.md) |
 | K44 | Open | | `TestNginxAvoidsAPausedGateway` | Attempt | [1](bugs/nginx-paused-gateway.md) |

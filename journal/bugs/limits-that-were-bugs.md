@@ -17,7 +17,7 @@
 | Another client spends an address's handshakes | The contract's next one was not preferred | Neither; [an argument](small-contract-takes-handshake-turns.md) |
 | A result is served after its 410 | On processes, once its drained worker had returned | Neither |
 | Metrics and stored results are open to whoever reaches them | On processes | Neither |
-| A leader's fault at the peak | Its Go test was not run: it needs 32 cores. The figures are those of [earlier runs](../leader-failure.md) | [Attempts](../stalling-leader.md); none for cold filters |
+| A leader's fault at the peak | Its Go test was not run: it needs 32 cores. [Three runs](../tls-peak.md) of its first round kept P7, with stalls of up to 334 ms; [earlier ones](../leader-failure.md) had longer stalls | [Attempts](../stalling-leader.md); none for cold filters |
 
 The other conditions in `docs/promises.md` are those of the promises as they were given, waivers that an operator sets, or assume clocks that track UTC.
 A retention now restarts only after an outage of over 3 s, which is the fix of [credits for expired results](expired-results-are-credited.md).
