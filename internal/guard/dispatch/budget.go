@@ -18,8 +18,9 @@ import (
 //  2. Beyond that, a conforming job is protected in the burst slots, which the floors do not need. There are more of
 //     them for a job that is wider than the concurrency, and for a contract whose jobs usually end in time.
 //  3. If its MaxTokens ends it in time, it is also protected in other contracts' idle slots, up to its contract's
-//     burst. That ends, and the burst slots are halved, once the contract has used the slot time of one burst beyond
-//     its concurrency. Unused concurrency repays that debt.
+//     burst; a long job only if it ends in time for the pool's shortest deadline. That ends, and the burst slots are
+//     halved, once the contract has used the slot time of one burst beyond its concurrency. Unused concurrency repays
+//     that debt.
 //  4. Any other job may borrow the spare slots, which are in no contract's concurrency. After maxIdleWait it takes a
 //     slot that nobody else needs, rather than time out beside it.
 //  5. If contracts hold more than their concurrencies and the burst slots, as after a change of the floors, another
@@ -116,15 +117,18 @@ func (f *flow) grantBudget(now protocol.Time, job *Job) bool {
 		job.rank, job.isBurst, job.mayPreemptBorrowed = rankProtected, true, job.isTimely
 		return true
 	}
+	limit := p.getSpareSlots() - p.usedBurstSlots + max(unused, 0)
+	borrowedSlots := p.counts[rankBorrowed] + p.counts[rankOverdue]
 	if f.countAssuredSlots() == 0 { // The job is wider than the concurrency, and a wait could make it late.
 		job.mayPreemptBorrowed = job.isTimely
-		return true
+		// Its MinRunTime follows its own deadline, so it would keep the slots of a contract with a shorter one.
+		outlastsOthers := f.deadline > p.minDeadline && job.expected > minRunFraction*p.minDeadline
+		return !outlastsOthers || borrowedSlots == 0 || borrowedSlots+job.slotCount <= limit
 	}
-	limit := p.getSpareSlots() - p.usedBurstSlots + max(unused, 0)
 	if f.debt < f.getDebtLimit() {
 		limit += f.getTransitSlots()
 	}
-	return !job.Conforming && (p.counts[rankBorrowed]+p.counts[rankOverdue]+job.slotCount <= limit ||
+	return !job.Conforming && (borrowedSlots+job.slotCount <= limit ||
 		now.Sub(job.Arrival) >= maxIdleWait && p.queuedBestEffort == 0 &&
 			p.totals.free-job.slotCount >= p.totals.slots/saturationDivisor)
 }
@@ -147,10 +151,9 @@ func (f *flow) grantBurst(now protocol.Time, job *Job) bool {
 	if f.debt >= f.getDebtLimit() {
 		limit /= 2
 	} else if job.isTimely {
-		endsInTime := job.bound != 0 && job.bound <= minRunFraction*f.deadline
 		isWithinBurst := heldSlots < max(f.concurrency, 1)+f.getTransitSlots()+max(f.burst, 1)
 		if f.concurrency > 0 && !job.isLong && heldSlots+job.slotCount <= f.concurrency+f.countEndedSlots(now) ||
-			endsInTime && isWithinBurst && p.countAssuredSlots()+p.otherShardShare < p.addTransit(int32(p.slotCount)) {
+			isWithinBurst && f.mayTakeIdleSlots(job) {
 			return true
 		}
 		if !job.isLong && f.meanExecution != 0 && job.expected <= minRunFraction*f.deadline {
@@ -166,6 +169,18 @@ func (f *flow) grantBurst(now protocol.Time, job *Job) bool {
 	}
 	job.usesBurstSlots = p.usedBurstSlots+job.slotCount <= limit
 	return job.usesBurstSlots
+}
+
+// mayTakeIdleSlots applies rule 3. A long job must end in time for the contracts whose slots it takes, and is in
+// transit for a smaller part of its time than a nominal one.
+func (f *flow) mayTakeIdleSlots(job *Job) bool {
+	p := f.pool
+	deadline, limit := f.deadline, p.addTransit(int32(p.slotCount))
+	if job.isLong {
+		transitRatio := min(p.overhead/max(job.expected, minDivisorSeconds), p.transitRatio)
+		deadline, limit = p.minDeadline, int32(float64(p.slotCount)*(1+transitRatio))
+	}
+	return job.bound != 0 && job.bound <= minRunFraction*deadline && p.countAssuredSlots()+p.otherShardShare < limit
 }
 
 // addTransit returns the assigned slots that keep slotCount slots busy.

@@ -250,7 +250,8 @@ func (c *cluster) submitRequest(t *tenantState) {
 		r.Features.Size.MaxTokens = t.statedTokens
 	}
 	if t.floorRPS > 0 {
-		r.Features.Deadline, r.Features.FloorRPS = c.catalog.Plans[0].Contracts[0].Deadline, t.floorRPS
+		r.Features.Deadline = cmp.Or(t.deadline, c.catalog.Plans[0].Contracts[0].Deadline)
+		r.Features.FloorRPS = t.floorRPS
 	}
 	if c.learner != nil && t.shard == 0 {
 		r.Proposal = c.learner.propose(&r.Job)

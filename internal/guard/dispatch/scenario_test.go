@@ -66,6 +66,8 @@ func newFixedSize(execution time.Duration) sizeFunc {
 type tenantSpec struct {
 	floorRPS, weight uint32
 	shard            protocol.ShardID
+	// deadline, unless 0, replaces that of the scenario for the scheduler.
+	deadline time.Duration
 	// rate is the Poisson arrival rate, from start until stop (0: the end).
 	rate        float64
 	start, stop time.Duration
@@ -192,7 +194,7 @@ func (s *scenario) buildCatalog() *catalog.Catalog {
 	tenants := make([]virtualcluster.Tenant, len(s.tenants))
 	for index, spec := range s.tenants {
 		tenants[index] = virtualcluster.Tenant{Name: fmt.Sprint(index + 1), Shard: spec.shard, Weight: spec.weight,
-			FloorRPS: spec.floorRPS, Deadline: s.deadline}
+			FloorRPS: spec.floorRPS, Deadline: cmp.Or(spec.deadline, s.deadline)}
 	}
 	built := virtualcluster.BuildCatalog("sim", s.shards, workers, tenants)
 	if s.changeCatalog != nil {

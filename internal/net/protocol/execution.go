@@ -44,7 +44,7 @@ type Assignment struct {
 	// unless a slot is already being freed for it. With PreemptsBorrowed, it may then cancel a borrowed one.
 	Preempt, PreemptsBorrowed bool
 	// ExcessTenant, unless 0, holds more slots than its contract allows. One of its jobs counts as borrowed,
-	// with a MinRunTime of two thirds of this Deadline.
+	// with a MinRunTime of two thirds of this Deadline, and at most 2 s.
 	ExcessTenant TenantID
 	// RejectEarly makes the worker reject the job on arrival if the tokens of its running jobs are
 	// overdue, or if it expects no slot within MaxWait. A job of PriorityBestEffort never has it.

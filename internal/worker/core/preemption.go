@@ -23,11 +23,14 @@ func (j *Job) mayYieldTo(now protocol.Time, waiting *protocol.Assignment) bool {
 	}
 }
 
+// maxExcessRunTime bounds the wait for a job of Assignment.ExcessTenant, which a long deadline could not afford.
+const maxExcessRunTime = 2 * time.Second
+
 // getMinRunEnd returns when a running assured job can first yield to waiting. A leader's ExcessTenant can result from
 // outcomes that it has not read, so a job of PriorityConforming must have run longer than P7 covers for waiting.
 func (j *Job) getMinRunEnd(waiting *protocol.Assignment) protocol.Time {
 	if j.Assignment.Priority == protocol.PriorityConforming {
-		return j.start.Add(waiting.Deadline * 2 / 3)
+		return j.start.Add(min(waiting.Deadline*2/3, maxExcessRunTime))
 	}
 	return j.start.Add(j.Assignment.MinRunTime)
 }

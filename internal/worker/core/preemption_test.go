@@ -36,6 +36,17 @@ func TestJobOfAnExcessTenantKeepsItsSlotForTwoThirdsOfTheDeadline(t *testing.T) 
 	assert.Equal(t, []uint64{1}, f.cancelled)
 }
 
+func TestJobOfAnExcessTenantYieldsWithinAThirdOfALongDeadline(t *testing.T) {
+	f := newFixture(core.NewDefaultLimits(), 1, 0)
+	f.sendDispatch(1, withTenant(7))
+	f.sendDispatch(2, withPreemption(0), withDeadline(6*time.Second),
+		func(d *protocol.Dispatch) { d.Assignment.ExcessTenant = 7 })
+	f.advanceTime(1999 * time.Millisecond)
+	assert.Empty(t, f.cancelled)
+	f.advanceTime(time.Millisecond)
+	assert.Equal(t, []uint64{1}, f.cancelled)
+}
+
 func TestBorrowedJobKeepsItsSlotForItsMinRunTime(t *testing.T) {
 	borrowed := withPriority(protocol.PriorityBorrowed)
 	for name, test := range map[string]struct {
