@@ -7,7 +7,7 @@
 | 1, also in 0.4.0 | A contract of 10 s sends 80 requests of 4 s, and one of 300 ms is late for 3 s | A burst took others' idle slots if it ended in time for its *own* deadline | A long request must end in time for the model's shortest deadline | 92 of 1,000; 0 |
 | 2 | Eight contracts of 2 s each send one long request with `n=8` | A wide request borrowed without a limit, and kept its slots for two thirds of its own deadline | If it would outlast a shorter deadline, it borrows only alone or in spare slots | 107 of 900; 0 |
 | 3, a regression | After `apply` moves a floor, requests of 11 s take 16 to 21 s, of a deadline of 20 | The former contract's excess was protected for two thirds of the *waiting* request's deadline | For at most 2 s | 3 of 14; 0 of 15 |
-| 4, a regression | With commits of 100 ms, a contract turns from 20 ms to 1.1 s requests with `max_tokens` | Long requests got the allowance for short ones in transit, and filled the workers' queues | Their allowance follows their own length | 27 of 1,600; see below |
+| 4, a regression | With commits of 100 ms, a contract turns from 20 ms to 1.1 s requests with `max_tokens` | Long requests got the allowance for short ones in transit, and filled the workers' queues | Their allowance follows their own length | 27 of 1,600; 0 |
 
 For 4, the allowance from before the regression was tried first. It left 4 of 1,600 late on the real cluster, and 10 of 1,181 in the simulation, against 95 before and none with the fix.
 
