@@ -11,5 +11,7 @@
 
 For 4, the allowance from before the regression was tried first. It left 4 of 1,600 late on the real cluster, and 10 of 1,181 in the simulation, against 95 before and none with the fix.
 
+With a leader's kill as well, the new leader took those requests for an excess, and preempted 17 conforming ones. The same fix ended that, in two runs of two; it has no Go test of its own.
+
 - **Cost.** Such long requests wait more. In the first script, 5 of the bursting contract's 110 were late, against 1. In the second, three wide requests waited 4 s, where four had been preempted.
 - **Tests.** The three of `mixed_deadlines_test.go`, and `TestJobOfAnExcessTenantYieldsWithinAThirdOfALongDeadline`.
