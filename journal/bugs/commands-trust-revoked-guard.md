@@ -10,7 +10,7 @@
 - **Test.** `TestCommandsRefuseARevokedGuard`, `TestGuardVerifierWeighsTheOtherGuardsAnswers`, `TestGuardVerifierEndsAnOpenConnection`.
 - **Open.** A command or starting node that reaches only the revoked guard trusts it (`TestCommandsRefuseARevokedGuardWithoutAnotherGuard`, expected to fail), as it does if that guard and those that missed the revocation are a majority.
   It receives the same bytes as from a valid guard in an outage of the others, so refusing one refuses both.
-- **Two regressions,** found by an independent tester (a model) of the change. Behind a forwarded port, `usage` failed 12 of 12 times, because its queries waited 5 s and its probes 2; the queries now wait 1 s. Only the tester's script shows that.
+- **Two regressions,** found by an independent tester (a model) of the change. Behind a forwarded port, `usage` failed 12 of 12 times, because its queries waited 5 s and its probes 2; the queries now wait 1 s (`TestSilentGuardLeavesAProbeTimeForItsRequest`).
   With one dead address in `cluster.json`, a revoked guard's report excluded the good ones; a report no longer counts if a third guard calls its author revoked (`TestGuardVerifierIgnoresTheReportOfARevokedGuard`).
 - **A regression of that,** found by an independent tester (a model) of the operator's tools. Two revoked guards of five vouched for each other and called the three others revoked, so `usage` sent both the token.
   A report is now ignored only if the reporters are also outnumbered (`TestGuardVerifierRefusesTwoRevokedGuardsThatReportTheOthers`). In a tie, a command refuses both sides.
