@@ -32,6 +32,8 @@ type groupImage struct {
 	creationEpoch protocol.ClusterEpoch
 	// endTime is the time of the last entry, or 0. leaseUntil is a shard's lease at that entry.
 	endTime, leaseUntil protocol.Time
+	// droppedVoterCount counts the voters of log that dropRemovedVoters has omitted from voters.
+	droppedVoterCount int
 	// sourceCatalog is the catalog of the backup or data directory that has log.
 	sourceCatalog *catalog.Catalog
 }
@@ -220,7 +222,7 @@ func (s imageSet) dropRemovedVoters(current *catalog.Catalog) {
 			return current.HasLeftShard(protocol.ShardID(group-1), id)
 		})
 		if 2*len(remaining) > len(image.voters) {
-			image.voters = remaining
+			image.voters, image.droppedVoterCount = remaining, len(image.voters)-len(remaining)
 		}
 	}
 }
