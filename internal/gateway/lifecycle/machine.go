@@ -197,6 +197,9 @@ func (m *Machine) adoptCatalog(next *catalog.Catalog) {
 	if next.PlansVersion != m.catalog.PlansVersion {
 		m.admission.adoptPlan(next.Plans.GetLatest())
 	}
+	if next.Settings.RequestTimeout < m.catalog.Settings.RequestTimeout {
+		m.tickets.deferHoldExpiry(next.Settings.RequestTimeout)
+	}
 	m.catalog = next
 	m.scheduleTick(m.now) // requests may be waiting for this catalog
 	for len(m.shards) < len(next.Shards) {

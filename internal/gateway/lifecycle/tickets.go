@@ -28,6 +28,8 @@ type ticketTracker struct {
 	redirector redirector
 	verifier   resultVerifier
 	duplicates duplicateTable
+	// previousTimeout replaces a lowered request_timeout for holds until previousTimeoutEnd.
+	previousTimeout, previousTimeoutEnd time.Duration
 }
 
 func (t *ticketTracker) initialize(env *environment, requests *requestTable, admission *admission,

@@ -1,6 +1,10 @@
 package lifecycle
 
-import "github.com/floorguard/floorguard/internal/net/protocol"
+import (
+	"time"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+)
 
 // detachClient takes Machine.Abandon, or with isEvicted Machine.Evict.
 func (t *ticketTracker) detachClient(request *Request, isEvicted bool) {
@@ -50,6 +54,20 @@ func (t *ticketTracker) failUnlessBilled(request *Request) {
 	}
 }
 
+// deferHoldExpiry precedes a decrease of request_timeout to nextTimeout. The leader leaves running streams the margin
+// of that value, so holdGrace starts at the margin's end.
+func (t *ticketTracker) deferHoldExpiry(nextTimeout time.Duration) {
+	t.previousTimeout = t.getHoldTimeout()
+	t.previousTimeoutEnd = max(t.previousTimeoutEnd, t.now+protocol.GetTimeoutMargin(nextTimeout)+holdGrace)
+}
+
+func (t *ticketTracker) getHoldTimeout() time.Duration {
+	if t.now < t.previousTimeoutEnd {
+		return max(t.previousTimeout, t.catalog.Settings.RequestTimeout)
+	}
+	return t.catalog.Settings.RequestTimeout
+}
+
 // expireHolds ends the requests whose tickets have outlived request_timeout by holdGrace. After a pause of this
 // process their outcomes may be unread. A stream that is delivered whole, or in part to a client that has left, waits
 // for a leader, to state that.
@@ -60,7 +78,7 @@ func (t *ticketTracker) expireHolds() {
 	for _, s := range t.shards {
 		hasLeader := s.settlements.getUnbrokenLeaseTime() >= holdGrace
 		for request := range s.requests.all {
-			if t.now-request.ReceivedAt-holdGrace <= t.catalog.Settings.RequestTimeout {
+			if t.now-request.ReceivedAt-holdGrace <= t.getHoldTimeout() {
 				break
 			}
 			hasDelivery := request.Delivery.HasDeliveredContent && (request.client.isAbandoned() || request.Delivery.HasOutput)

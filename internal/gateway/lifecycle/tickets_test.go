@@ -211,6 +211,32 @@ func TestHoldEndsAfterRequestTimeout(t *testing.T) {
 	require.Len(t, h.takeItems().Releases, 1)
 }
 
+func TestHoldWaitsForItsOutcomeAfterADecreaseOfRequestTimeout(t *testing.T) {
+	const age = 20 * time.Second
+	for name, test := range map[string]struct {
+		// timeouts are the successive values of request_timeout. All but the first are set at the hold's age.
+		timeouts     []time.Duration
+		expectedWait time.Duration
+	}{
+		"one decrease":           {[]time.Duration{time.Minute, 8 * time.Second}, time.Second + holdGrace},
+		"two decreases":          {[]time.Duration{time.Minute, 8 * time.Second, time.Second}, time.Second + holdGrace},
+		"previous timeout first": {[]time.Duration{age - 2*time.Second, 8 * time.Second}, holdGrace - 2*time.Second},
+	} {
+		h := newHarness(t, 1, RouteAuto)
+		h.publish(catalog.Change{Settings: []catalog.Settings{{RequestTimeout: test.timeouts[0]}}})
+		request := h.submit(newRequest(assuredTenant))
+		h.update(request, protocol.Update{State: protocol.StateQueued})
+		h.runFor(age)
+		for _, timeout := range test.timeouts[1:] {
+			h.publish(catalog.Change{Settings: []catalog.Settings{{RequestTimeout: timeout}}})
+		}
+		h.runFor(test.expectedWait - 100*time.Millisecond)
+		require.Empty(t, h.finished, name)
+		h.runFor(expiryInterval + 200*time.Millisecond)
+		require.Equal(t, EndUnavailable, request.EndReason, name)
+	}
+}
+
 func TestLargestRequestTimeoutEndsNoHold(t *testing.T) {
 	h := newHarness(t, 1, RouteAuto)
 	h.publish(catalog.Change{Settings: []catalog.Settings{{RequestTimeout: math.MaxInt64}}})

@@ -50,14 +50,14 @@ func (h *Host) appendEvents(now protocol.Time, job *Job, events []byte, isConten
 	offset := stream.GetLength()
 	if offset+len(events) > h.limits.MaxOutputBytes {
 		h.pushWaitingEvents(now, job)
-		job.requestDeliveredBytes(nil) // The timeout may precede the executor's stop.
+		job.requestDeliveredBytes(now, nil) // The timeout may precede the executor's stop.
 		h.cancelJob(now, job, protocol.CodeOutputTooLarge)
 		return
 	}
 	if isContent && stream.contentEnd > 0 && now > job.delivery.marginStart {
 		job.delivery.hasReachedTimeout = true
 		h.pushWaitingEvents(now, job)
-		job.requestDeliveredBytes(nil) // An executor that does not stop within the margin leaves no time to ask.
+		job.requestDeliveredBytes(now, nil) // An executor that does not stop within the margin leaves no time to ask.
 		h.cancelJob(now, job, protocol.CodeTimeout)
 		return
 	}

@@ -90,7 +90,7 @@ func (h *Host) Complete(now protocol.Time, job *Job, completion Completion) {
 	job.setTokens(completion.Tokens)
 	isAsking := outcome.Cause == protocol.CodeOutputTooLarge && job.pendingAckCount > 0
 	if job.isEndedByOutput() && job.phase != phaseAborted && !isAsking {
-		job.requestDeliveredBytes(body)
+		job.requestDeliveredBytes(now, body)
 	}
 	switch {
 	case job.phase == phaseAborted:

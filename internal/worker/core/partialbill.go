@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -52,6 +53,8 @@ type streamDelivery struct {
 	marginStart protocol.Time
 	// timeoutAt is when the leader fails the ticket unbilled.
 	timeoutAt protocol.Time
+	// offsetDeadline is the end of the wait that the first requestDeliveredBytes started, or 0.
+	offsetDeadline protocol.Time
 }
 
 func (j *Job) isEndedByOutput() bool {
@@ -67,6 +70,9 @@ func (j *Job) setTimeoutMargin(start protocol.Time) {
 // late a deadline after a late Dispatch or a decrease of request_timeout.
 func (h *Host) applyTimeLeft(now protocol.Time, job *Job, timeLeft time.Duration) {
 	job.delivery.timeoutAt = min(job.delivery.timeoutAt, now.Add(timeLeft))
+	if job.delivery.offsetDeadline != 0 {
+		job.delivery.limitOffsetWait(now)
+	}
 	switch {
 	case job.phase == phaseRunning:
 		job.deadline = min(job.deadline, now.Add(timeLeft))
@@ -79,14 +85,22 @@ func (h *Host) applyTimeLeft(now protocol.Time, job *Job, timeLeft time.Duration
 	}
 }
 
-// getAckDeadline returns the end of a wait for Acks that starts at now. The wait for offsets leaves an eighth of the
-// time until timeoutAt for the outcome to reach the leader.
+// getAckDeadline returns the end of the wait for Acks of a job whose outcome is otherwise due at now.
 func (j *Job) getAckDeadline(now protocol.Time) protocol.Time {
-	timeLeft := j.delivery.timeoutAt.Sub(now)
-	if !j.isEndedByOutput() || timeLeft < minTimeLeftForOffsets {
-		return now.Add(ackTimeout)
+	if j.isEndedByOutput() {
+		return j.delivery.offsetDeadline
 	}
-	return now.Add(min(timeLeft-timeLeft/8, maxOffsetWait))
+	return now.Add(ackTimeout)
+}
+
+// limitOffsetWait sets or lowers offsetDeadline. It leaves an eighth of the time until timeoutAt for the outcome to
+// reach the leader.
+func (d *streamDelivery) limitOffsetWait(now protocol.Time) {
+	deadline := now.Add(ackTimeout)
+	if timeLeft := d.timeoutAt.Sub(now); timeLeft >= minTimeLeftForOffsets {
+		deadline = now.Add(min(timeLeft-timeLeft/8, maxOffsetWait))
+	}
+	d.offsetDeadline = min(cmp.Or(d.offsetDeadline, deadline), deadline)
 }
 
 // limitOutcomeWait makes a stopped stream wait for its executor only until halfway from start to
@@ -115,16 +129,20 @@ func (j *Job) recordContent(tokens Tokens) {
 }
 
 // requestDeliveredBytes asks each attached gateway for its offset. No later Read of the stream is answered.
-func (j *Job) requestDeliveredBytes(errorBody []byte) {
+// The gateway of a recently closed session has until offsetDeadline to repeat its Dispatch, which has the offset.
+func (j *Job) requestDeliveredBytes(now protocol.Time, errorBody []byte) {
 	if len(j.delivery.marks) == 0 {
 		return
 	}
 	j.delivery.errorBody = slices.Clone(errorBody)
+	j.delivery.limitOffsetWait(now)
 	for _, target := range j.attachments {
 		if !target.session.isClosed() {
 			j.pendingAckCount++
 			request := protocol.AckRequest{Shard: j.Shard, Ticket: j.Ticket, Handle: target.handle}
 			target.session.send(protocol.FrameAckRequest, &request)
+		} else if now.Sub(target.session.receivedAt) < resumeTimeout && j.delivery.offsetDeadline < j.delivery.timeoutAt {
+			j.pendingAckCount++
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/testing/knownbug"
 	"github.com/floorguard/floorguard/internal/worker/core"
+	"github.com/floorguard/floorguard/internal/worker/workertest"
 )
 
 func TestStreamThatItsOutputEndsIsBilledForItsDeliveredEvents(t *testing.T) {
@@ -243,4 +244,72 @@ func TestStreamIsBilledInFullAfterAPauseBeyondItsMargin(t *testing.T) {
 		f := stopStreamWithLateGateway(time.Second, 3*time.Second, true)
 		require.EqualValues(t, 2, f.Results[1].Outcome.CompletionTokens, "the bill uses the gateway's last offset")
 	})
+}
+
+// stopStreamWithClosedSession ends a stream of two delivered tokens with timeLeft until its timeout. The gateway has
+// reported one token, and its session closed after its last frame, which has the age lastFrameAge.
+func stopStreamWithClosedSession(t *testing.T, timeLeft, lastFrameAge time.Duration) *fixture {
+	f := newStreamingFixture()
+	job := f.jobs[1]
+	f.host.Emit(f.now, job, []byte(contentEvent), core.Tokens{Completion: 2})
+	f.advanceTime(job.Assignment.Timeout - timeLeft - lastFrameAge)
+	require.NoError(t, f.host.HandleGatewayFrame(f.now, f.Session, protocol.FramePong, nil))
+	f.Session.Close()
+	f.advanceTime(lastFrameAge)
+	f.Replies = workertest.NewReplies()
+	f.sendStop(1, protocol.StopProbe)
+	f.host.Emit(f.now, job, []byte(contentEvent), core.Tokens{Completion: 3})
+	f.host.Complete(f.now, job, core.Completion{Tokens: core.Tokens{Completion: 3}})
+	return f
+}
+
+func (f *fixture) requireBilledTokens(t *testing.T, tokenCount uint32) {
+	t.Helper()
+	reply := f.StopReplies[len(f.StopReplies)-1]
+	require.Equal(t, protocol.JobFinished, reply.State)
+	require.True(t, reply.Outcome.Billed)
+	require.Equal(t, tokenCount, reply.Outcome.CompletionTokens)
+}
+
+func TestStreamIsBilledInFullAfterItsGatewayReconnects(t *testing.T) {
+	f := stopStreamWithClosedSession(t, 2*time.Second, 100*time.Millisecond)
+	f.advanceTime(250 * time.Millisecond)
+	f.sendDispatch(1, func(dispatch *protocol.Dispatch) {
+		dispatch.Acks = []protocol.Ack{{Ticket: 1, HasDeliveredContent: true, DeliveredBytes: uint64(2 * len(contentEvent))}}
+	})
+	f.advanceTime(1500 * time.Millisecond)
+	f.requireBilledTokens(t, 2)
+}
+
+func TestStreamWhoseGatewayNeverReconnectsIsBilledBeforeItsTimeout(t *testing.T) {
+	for name, test := range map[string]struct{ timeLeft, lastFrameAge, maxWait time.Duration }{
+		"recent close":         {2 * time.Second, 0, 1750 * time.Millisecond},
+		"old close":            {2 * time.Second, time.Minute, 0},
+		"no time to reconnect": {50 * time.Millisecond, 0, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := stopStreamWithClosedSession(t, test.timeLeft, test.lastFrameAge)
+			f.advanceTime(test.maxWait)
+			f.requireBilledTokens(t, 1)
+		})
+	}
+}
+
+func TestExecutorsStopDoesNotExtendTheWaitForASilentGateway(t *testing.T) {
+	const step = 5 * time.Millisecond
+	for _, timeLeft := range []time.Duration{120 * time.Millisecond, 480 * time.Millisecond, 1200 * time.Millisecond} {
+		for cancelDelay := time.Duration(0); cancelDelay <= timeLeft; cancelDelay += step {
+			f := newStreamingFixture()
+			job := f.jobs[1]
+			f.advanceTime(job.Assignment.Timeout - timeLeft)
+			f.host.Emit(f.now, job, []byte(contentEvent), core.Tokens{Completion: 2})
+			for elapsed := time.Duration(0); elapsed < timeLeft-timeLeft/8; elapsed += step {
+				if elapsed == cancelDelay {
+					f.host.Complete(f.now, job, core.Completion{Tokens: core.Tokens{Completion: 2}})
+				}
+				f.advanceTime(step)
+			}
+			require.True(t, f.Results[1].Outcome.Billed, "timeLeft=%s, cancelDelay=%s", timeLeft, cancelDelay)
+		}
+	}
 }
