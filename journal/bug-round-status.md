@@ -19,7 +19,7 @@ A fix of another part of the bug does not count as an attempt at the rest.
 | core 6, operations 6 | Fixed | `TestResultExpiresInACellWithoutAGateway` | | | [1](bugs/expired-results-are-credited.md) |
 | core 7 | Partly | `TestRequestThatNoWorkerServesIsRefusedBeforeAdmission` | `TestRequestThatOnlyAWorkerFindsInvalidUsesNoFloor` | Attempt, proof | [1](bugs/translated-invalid-request-uses-floor.md) [2](bugs/worker-refusal-uses-the-floor.md) |
 | core 9, contracts 17 | Fixed | `TestOnlyAFirstDecisionOnANewRequestStatesTheRemainingFloor` | | | [1](bugs/repeated-decision-states-no-floor.md) |
-| core 10 | Partly | `TestWorkerWhoseLinkDropsLargePacketsStopsCounting` | `TestWorkerWhosePortDropsLargePacketsStopsCounting` | **Neither** | [1](bugs/link-that-drops-large-packets.md) |
+| core 10 | Partly | `TestWorkerWhoseLinkDropsLargePacketsStopsCounting` | `TestWorkerWhosePortDropsLargePacketsStopsCounting` | Attempt | [1](bugs/link-that-drops-large-packets.md) |
 | operations 2 | Fixed | `TestPrunedBillsSurviveAShardsRemovalARestoreAndALostFile` | | | [1](bugs/pruned-bills-lost-with-their-replica.md) |
 | operations 3 | Fixed | `TestReplicaAcknowledgesNothingWhileItsWatermarkFails` | | | [1](bugs/guard-votes-without-a-watermark.md) |
 | operations 4 | Fixed | `TestRecordsStayWhileAGuardThatTakesThemIsDown` | | | [1](bugs/repeated-shard-remove-leaves-two-voters.md) |
@@ -137,7 +137,7 @@ A fix of another part of the bug does not count as an attempt at the rest.
 | K26 | Open | | `TestFloodThroughHAProxyMissesNoFloor`, `TestFloodOnSaturatedCoresDelaysNoContract` | Attempts | [1](balancer.md) [2](bugs/flood-on-saturated-cores.md) |
 | K27 | Open | | `TestSixHundredFortyGatewaysKeepEveryPromise` | Attempt | [1](relays.md) [2](separate-machines.md) |
 | K28 | Open | | `TestMovedTenantOutlivesItsFormerShard` | Attempt | [1](bugs/moved-tenant-needs-former-majority.md) |
-| K29 | Partly | `TestInFloorTicketFailsOnlyOnceEachWorkerIsFull` | `TestAsyncInFloorRequestRunsBesideItsTenantsUnfetchedResults`; `TestJobOfAFullWorkerWaitsForAnotherUntilItsDeadline` | Proof; **neither** | [1](bugs/unfetched-results-refuse-in-floor-requests.md) [2](bugs/busy-worker-returns-a-ticket-to-a-full-one.md) |
+| K29 | Partly | `TestInFloorTicketFailsOnlyOnceEachWorkerIsFull` | `TestAsyncInFloorRequestRunsBesideItsTenantsUnfetchedResults`; `TestJobOfAFullWorkerWaitsForAnotherUntilItsDeadline` | Proof; attempt | [1](bugs/unfetched-results-refuse-in-floor-requests.md) [2](bugs/busy-worker-returns-a-ticket-to-a-full-one.md) |
 | K30 | Open | | `TestGatewayThatCannotReceiveUsesNoFloor` | Proof | [1](floors-at-the-gateway.md) |
 | K31 | Open | | `TestWorkerFindsTheOnlyGuardWithARouteToControlWithinALease` | Attempt, a wider search; a proof only for the present handshake | [1](worker-search.md) |
 | K32 | Open | | `TestPeakKeepsEveryPromise`, `TestStarvedGatewayDelaysNoContract` | Attempts | [1](where-the-time-goes.md) [2](bugs/starved-gateway.md) |
@@ -179,7 +179,7 @@ A fix of another part of the bug does not count as an attempt at the rest.
 | K68 | Open | | `TestRefusalsUnderAMaxConcurrencyAreMissedFloors` | Attempt, proof | [1](bugs/missed-floors-under-max-concurrency.md) |
 | K69 | Partly | `TestLargeBodyThatWaitedForAPausedGatewayCountsInTheWindowOfItsHead` | `TestHTTP2RequestsOfASlowSenderKeepTheirArrivalsThroughAPause` | Proof | [1](bugs/paused-large-body-counts-late.md) [2](bugs/open-admission-edges.md) |
 | K70 | Open | | `TestRandomKeyIsNotTakenForAULIDByDefault` | Attempt, proof | [1](bugs/ambiguous-ulid.md) |
-| K71 | Partly | `TestOnlyAnOutageRestartsTheRetentionOfANewLeader` | `TestExpiredResultStaysExpiredWhenItsDrainedWorkerReturns` | **Neither** | [1](bugs/expired-results-are-credited.md) [2](bugs/limits-that-were-bugs.md) |
+| K71 | Partly | `TestOnlyAnOutageRestartsTheRetentionOfANewLeader` | `TestExpiredResultStaysExpiredWhenItsDrainedWorkerReturns` | Attempt | [1](bugs/expired-results-are-credited.md) [2](bugs/limits-that-were-bugs.md) [3](bugs/removed-worker-keeps-a-delivered-result-unavailable.md) |
 | K72 | Open | | `TestImportedFileOfAnotherClusterServesNoResult` | Attempt, proof | [1](bugs/imported-file-of-another-cluster.md) |
 | K73 | Partly | `TestKubernetesGivesAGuardOnlyItsOwnKey` | `TestStoredResultIsEncrypted`, `TestMetricsNameNoTenantWithoutCredentials` | **Neither** | [1](bugs/guards-share-one-secret.md) |
 | K74 | Open | | `TestBulkTransferOutlastsAChangeOfTheLeader` | Attempt | [1](bugs/transfer-restarts-at-each-election.md) |

@@ -9,3 +9,5 @@
   The acknowledgement takes as long as the report, and a second more. A report that begins after it, or that an election interrupts, leaves its keys valid until it has passed them.
 - **Test.** `TestReportAfterTheAcknowledgementRepeatsRevocations`. `TestGatewayRevokesOnlyKeysOfALostPeriod` asserted the bug, and now asserts that a report from outside the lost period is ignored.
 - **A regression,** found by an independent tester (a model) of the change: a late report revoked the last admin token, for good. After the acknowledgement it now revokes tokens only if one that can write remains (`TestReportAfterTheAcknowledgementLeavesATokenThatCanWrite`).
+- **A bug of that fix,** a lead of an independent tester (a model): a report that spared the last writing token also left revoked read-only tokens valid. It now revokes them, within the same hour (`TestReportThatSparesTheLastWritingTokenRevokesReadOnlyTokens`).
+- **Older backups.** A backup from before `upgrade finalize` restores cluster version 0, whose reports have no certificates. An independent tester (a model) found that `docs/operations.md` did not say so.

@@ -15,7 +15,7 @@
 | Revoked keys fill the catalog | No key could be added beside 230,000 revoked ones | Neither |
 | Usage queries of different ranges time out | 702 of 800 failed in 30 s, and none of one range (one run, the guard's handler) | Neither |
 | Another client spends an address's handshakes | The contract's next one was not preferred | Neither; [an argument](small-contract-takes-handshake-turns.md) |
-| A result is served after its 410 | On processes, once its drained worker had returned | Neither |
+| A result is served after its 410 | On processes, once its drained worker had returned | Attempt: it [loses a billed result](removed-worker-keeps-a-delivered-result-unavailable.md) |
 | Metrics and stored results are open to whoever reaches them | On processes | Neither |
 | A leader's fault at the peak | Its Go test was not run: it needs 32 cores. [Three runs](../tls-peak.md) of its first round kept P7, with stalls of up to 334 ms; [earlier ones](../leader-failure.md) had longer stalls | [Attempts](../stalling-leader.md); none for cold filters |
 

@@ -38,4 +38,4 @@ That is how far it got. What it lacks:
 - **The first 2 s.** The wait only moves the answer: a source that is lost in them still fails the tenant's requests, until they end. With a token floor or `max_concurrency` that time is 10 minutes, and no copy of IDs shortens it.
 - **Retries** of earlier keys, and `/v1/usage`, still need the former shard.
 - **Checks.** Its formats have no cluster version, and a restore's merge keeps the copy of an older seal or none, which was not examined. `TestMoves` passes. `TestTokenBalancesThroughFailoversAndMoves` fails in one seed of 300, 68,
-  where the catalog counts a silent worker for 2.026 s. That check concerns no move, and the test passes without the patch. It was not traced.
+  where the catalog counts a silent worker for 2.026 s. That check concerns no move, and the test passes without the patch. It is [a bug of the leases](lease-outlasts-its-limit-in-an-election.md).

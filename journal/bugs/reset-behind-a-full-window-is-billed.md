@@ -35,3 +35,7 @@ A PING after the response would cost no latency, but a client could read the res
 
 **A regression,** found by an independent tester (a model) of the change: on a connection shared with 100 KB uploads, at a gateway with a quarter of a core, 171 and 226 of a contract's 400 streams were late, against none before.
 Assured streams no longer wait, and none was late (one run). So their first token can again cross such a reset and be billed, as the known issues say. The collapse was not run again. Assured unary results still wait.
+
+**Open: that wait makes assured unary results late.** An independent tester (a model) of the clients showed it on processes, with a contract of 100 requests/s on a connection shared with another tenant's 100 KB uploads. With 0.4.0 they were on time.
+While the window is closed, the gateway has the same input for a client that waits and for one whose reset is queued. It can only wait, or risk the bill: without the wait, the first table has 151 wrong unary bills.
+The wrong bill is worse, so the wait stays. `TestClosedWindowDelaysNoAssuredUnaryResult` is expected to fail.

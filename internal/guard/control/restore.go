@@ -139,7 +139,8 @@ func ApplyRestoreReport(report *catalog.RestoreReport) Command {
 		revokeKeys(current, change, 0, func(key *catalog.Key) bool {
 			// The acknowledgement has cleared LastKeyID.
 			precedesRestore := key.ID <= restore.Suspension.LastKeyID || isAcknowledged && key.Created < restore.ResumedAt
-			return precedesRestore && isRevoked[key.Hash] && (key.Tenant != 0 || mayRevokeTokens)
+			mayRevoke := key.Tenant != 0 || mayRevokeTokens || key.ReadOnly && !isOnlyForAPIKeys
+			return precedesRestore && isRevoked[key.Hash] && mayRevoke
 		})
 		if !isOnlyForAPIKeys {
 			change.Revocations = listLostRevocations(current, report.Revocations)

@@ -312,3 +312,28 @@ func TestReportAfterTheAcknowledgementLeavesATokenThatCanWrite(t *testing.T) {
 	}
 	require.False(t, current.GetKey(1).Revoked)
 }
+
+func TestReportThatSparesTheLastWritingTokenRevokesReadOnlyTokens(t *testing.T) {
+	const backupTime, resumeTime, declaredEpoch = protocol.Time(100), protocol.Time(200), 3
+	hashes := []catalog.SecretHash{{1}, {2}}
+	current := new(catalog.Catalog).Apply(&catalog.Change{Time: backupTime, Keys: []catalog.Key{
+		{ID: 1, Hash: hashes[0], Created: backupTime},
+		{ID: 2, Hash: hashes[1], Created: backupTime, ReadOnly: true},
+		{ID: 3, Hash: catalog.SecretHash{3}, Created: backupTime, ReadOnly: true},
+	}})
+	for _, command := range []control.Command{
+		control.StartEpoch(protocol.ControlGroup, declaredEpoch), control.AcknowledgeRestore,
+	} {
+		var err error
+		current, err = control.Preview(current, resumeTime, command)
+		require.NoError(t, err)
+	}
+	applyReport := control.ApplyRestoreReport(&catalog.RestoreReport{CatalogTime: 150, RevokedKeys: hashes})
+	for delay, isRevocationExpected := range map[time.Duration]bool{time.Minute: true, 2 * time.Hour: false} {
+		next, err := control.Preview(current, resumeTime.Add(delay), applyReport)
+		require.NoError(t, err)
+		require.False(t, next.GetKey(1).Revoked)
+		require.Equal(t, isRevocationExpected, next.GetKey(2).Revoked, "delay %s", delay)
+		require.False(t, next.GetKey(3).Revoked)
+	}
+}
