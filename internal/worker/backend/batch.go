@@ -19,6 +19,8 @@ const (
 	maxRepeatedFieldBytes = 1024
 	// maxPartBytes bounds the inputs of a part of several, so that it ends within about one step of the server.
 	maxPartBytes = 32 << 10
+	// typicalTokenBytes converts the tokens of a part to bytes.
+	typicalTokenBytes = 4
 	// slotPollInterval is the time between two checks for the slots of preempted jobs.
 	slotPollInterval = time.Millisecond
 	// inputOverheadBytes is the fixed cost of an input, as the count of bytes that take as long.
@@ -36,8 +38,10 @@ type embeddingBatch struct {
 	// sentCost is getInputCost of the other inputs, and slotTime sums the time of each part for each of its inputs.
 	sentCost int
 	slotTime time.Duration
-	// partWidth is the count of inputs in the latest part.
-	partWidth int
+	// partWidth and partBytes count the inputs of the latest part and their bytes.
+	partWidth, partBytes int
+	// bytesPerSecond is the rate of the latest completed part, or 0.
+	bytesPerSecond float64
 	// rows is the JSON of the embeddings so far, with commas.
 	rows     blockBuffer
 	rowCount int
@@ -89,13 +93,23 @@ func (b *Backend) predictSlotTime(batch *embeddingBatch, cost int) time.Duration
 	return time.Duration(float64(sampleTime) * float64(cost) / float64(sampleCost))
 }
 
+// getMaxPartBytes returns the bytes of inputs that the server should read within maxDelay, which is the job's
+// MaxPromptDelay. A part's time includes the fixed cost of a request, so bytesPerSecond only raises the first estimate.
+func (e *embeddingBatch) getMaxPartBytes(maxDelay time.Duration) int {
+	if maxDelay == 0 {
+		return maxPartBytes
+	}
+	measuredBytes := int(e.bytesPerSecond * maxDelay.Seconds())
+	return min(max(core.EstimatePromptTokens(maxDelay)*typicalTokenBytes, measuredBytes), maxPartBytes)
+}
+
 // reservePartSlots blocks, and returns the count of inputs of the next part. On llama.cpp and Ollama it takes no extra
 // slot, because each input delays all slots, and the leader allows for only one.
 func (b *Backend) reservePartSlots(c *call) (partWidth int) {
 	batch := c.batch
-	inputCount, byteCount := 0, 0
+	inputCount, byteCount, maxBytes := 0, 0, batch.getMaxPartBytes(c.job.Assignment.MaxPromptDelay)
 	for _, input := range batch.inputs {
-		if byteCount += len(input); byteCount > maxPartBytes {
+		if byteCount += len(input); byteCount > maxBytes {
 			break
 		}
 		inputCount++
@@ -113,6 +127,10 @@ func (b *Backend) reservePartSlots(c *call) (partWidth int) {
 			}
 			partWidth = min(len(batch.inputs), c.job.SlotCount+extraSlots)
 			c.partStart, c.expectedPartTime = now, b.predictSlotTime(batch, getInputCost(batch.inputs[:partWidth])/partWidth)
+			c.job.StopsWithin = 0
+			if b.hasShortPart(c) {
+				c.job.StopsWithin = c.expectedPartTime
+			}
 		})
 		if !isPending {
 			return partWidth
@@ -126,6 +144,7 @@ func (b *Backend) sendNextPart(c *call) {
 	inputCount := b.reservePartSlots(c)
 	cost := getInputCost(batch.inputs[:inputCount])
 	batch.partWidth, batch.sentCost, batch.remainingCost = inputCount, batch.sentCost+cost, batch.remainingCost-cost
+	batch.partBytes = cost - inputCount*inputOverheadBytes
 	batch.fields.setField("input", "["+strings.Join(batch.inputs[:inputCount], ",")+"]")
 	batch.inputs = batch.inputs[inputCount:]
 	part.body = batch.fields.encodeObject()
@@ -158,6 +177,7 @@ func (r *partRelay) finishPart(err error) {
 	b.driver.Update(func(now protocol.Time, host *core.Host) {
 		b.recordPart(now, c)
 		batch.slotTime += now.Sub(c.partStart) * time.Duration(batch.partWidth)
+		batch.bytesPerSecond = float64(batch.partBytes) / max(now.Sub(c.partStart), time.Microsecond).Seconds()
 		host.ReleaseExtraSlots(now, c.job)
 		if c.isCancelled {
 			err = net.ErrClosed

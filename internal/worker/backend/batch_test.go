@@ -118,6 +118,31 @@ func TestBestEffortJobsAddNoPartsToAConformingBatch(t *testing.T) {
 	require.Equal(t, idlePartCount, countParts(), reason)
 }
 
+func TestMaxPromptDelayLimitsTheBytesOfAPart(t *testing.T) {
+	const delay = 75 * time.Millisecond
+	require.Equal(t, maxPartBytes, new(embeddingBatch).getMaxPartBytes(0))
+	require.Equal(t, maxPartBytes, new(embeddingBatch).getMaxPartBytes(time.Second))
+	for bytesPerSecond, expected := range map[float64]int{0: 6000, 1000: 6000, 200_000: 15_000, 1e9: maxPartBytes} {
+		require.Equal(t, expected, (&embeddingBatch{bytesPerSecond: bytesPerSecond}).getMaxPartBytes(delay))
+	}
+}
+
+func TestFirstPartOfABestEffortBatchIsShortAndPreemptible(t *testing.T) {
+	var partCount atomic.Int64
+	f := startFixture(t, startEmbeddingsMock(t, nil, &partCount), 16, time.Hour)
+	f.maxPromptDelay = 75 * time.Millisecond
+	input := `"` + strings.Repeat("the ", 480) + `"`
+	f.submitRequest(protocol.EndpointEmbeddings, `{"input":[`+strings.Repeat(input+",", 31)+input+`]}`)
+	f.waitUntil("the first part", func() bool { return partCount.Load() > 0 })
+	f.Update(func(protocol.Time, *core.Host) {
+		assert.Equal(t, 3, f.backend.worker.GetUsedSlots())
+		assert.Len(t, f.backend.calls, 1)
+		for c := range f.backend.calls {
+			assert.Positive(t, c.job.StopsWithin)
+		}
+	})
+}
+
 func TestCancelledBatchReleasesItsExtraSlots(t *testing.T) {
 	f := startFixture(t, startMock(t, func(_ http.ResponseWriter, request *http.Request) {
 		readBody(request)

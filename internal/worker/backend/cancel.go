@@ -42,7 +42,7 @@ func (b *Backend) Cancel(now protocol.Time, job *core.Job) {
 			b.client.CloseWrite(&c.exchange)
 		}
 	case mayFinishPrompt && job.Endpoint == protocol.EndpointEmbeddings:
-	case job.Endpoint == protocol.EndpointEmbeddings && c.expectedPartTime < b.worker.CancelDelay/partWaitDivisor:
+	case job.Endpoint == protocol.EndpointEmbeddings && b.hasShortPart(c):
 		b.stopAfterPart(now, c)
 	case mayFinishPrompt && request.isStream && !request.hasTools:
 		c.closesAtFirstToken = true
@@ -51,6 +51,10 @@ func (b *Backend) Cancel(now protocol.Time, job *core.Job) {
 	default:
 		b.stopCall(now, c)
 	}
+}
+
+func (b *Backend) hasShortPart(c *call) bool {
+	return c.expectedPartTime < b.worker.CancelDelay/partWaitDivisor
 }
 
 // stopAfterPart closes an embeddings request only if its part takes longer than expected.

@@ -38,8 +38,8 @@ type fixture struct {
 	preempts bool
 	// timeout, unless 0, replaces their Assignment.Timeout.
 	timeout time.Duration
-	// deadline is their Assignment.Deadline.
-	deadline time.Duration
+	// deadline and maxPromptDelay are those of their Assignment.
+	deadline, maxPromptDelay time.Duration
 
 	mutex   sync.Mutex
 	host    *core.Host
@@ -168,7 +168,7 @@ func (f *fixture) submitRequest(endpoint protocol.Endpoint, body string) uint64 
 	dispatch.Stream = gjson.Get(body, "stream").Bool()
 	dispatch.Assignment.Priority = f.priority
 	dispatch.Assignment.Preempt = f.preempts
-	dispatch.Assignment.Deadline = f.deadline
+	dispatch.Assignment.Deadline, dispatch.Assignment.MaxPromptDelay = f.deadline, f.maxPromptDelay
 	dispatch.Assignment.Timeout = cmp.Or(f.timeout, dispatch.Assignment.Timeout)
 	promptCount := max(gjson.Get(body, "prompt.#").Uint(), 1)
 	if gjson.Get(body, "prompt.0").Type == gjson.Number {

@@ -103,7 +103,7 @@ func (h *Host) claimSlots(
 		now.Sub(job.arrival) >= job.Assignment.PreemptAfter/claimWaitDivisor {
 		if expectedSlots := freeSlots + w.countReleasingSlots(); expectedSlots < requiredCount {
 			// The required width grows until the slots are free, which must not start another preemption.
-			laterCount := min(job.countRequiredExtraSlots(now.Add(w.CancelDelay), remainder), target)
+			laterCount := min(job.countRequiredExtraSlots(now.Add(job.getMaxStopTime()), remainder), target)
 			h.preemptForClaims(now, job, laterCount-expectedSlots)
 		}
 		if remainder.InputTime >= w.CancelDelay && w.countReleasingSlots() > 0 {
@@ -122,12 +122,25 @@ func (w *Worker) countReleasingSlots() int {
 	return slotCount
 }
 
+// getMaxStopTime returns the longest cancellation of a job that j preempts for its claim.
+func (j *Job) getMaxStopTime() time.Duration {
+	if j.Assignment.Preempt {
+		return j.Worker.CancelDelay
+	}
+	return j.Assignment.Deadline / delayDivisor
+}
+
 // preemptForClaims preempts best-effort jobs with missingSlots, but no stream of the job's own tenant, whose output
-// would be free.
+// would be free. Without Preempt, the CancelDelay is too long for the job, so it preempts only jobs that stop sooner.
 func (h *Host) preemptForClaims(now protocol.Time, job *Job, missingSlots int) {
-	isExempt := func(other *Job) bool { return other.Stream && other.Tenant == job.Tenant }
+	assignment := job.Assignment
+	assignment.Preempt = true
+	isExempt := func(other *Job) bool {
+		stopsInTime := job.Assignment.Preempt || other.StopsWithin != 0 && other.StopsWithin <= job.getMaxStopTime()
+		return !stopsInTime || other.Stream && other.Tenant == job.Tenant
+	}
 	for missingSlots > 0 {
-		preempted, _ := job.Worker.findJobToPreempt(now, job, isExempt)
+		preempted, _ := job.Worker.findJobToPreempt(now, &assignment, isExempt)
 		if preempted == nil || preempted.Assignment.Priority != protocol.PriorityBestEffort {
 			return
 		}

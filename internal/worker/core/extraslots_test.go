@@ -108,6 +108,22 @@ func TestConformingBatchPreemptsNoStreamOfItsOwnTenant(t *testing.T) {
 	require.ElementsMatch(t, []uint64{2, 3}, f.cancelled)
 }
 
+func TestConformingBatchWithoutPreemptionPreemptsOnlyJobsThatStopInTime(t *testing.T) {
+	f := newFixture(core.NewDefaultLimits(), 8, time.Second)
+	f.sendDispatch(1, withDeadline(400*time.Millisecond))
+	for index, stopTime := range []time.Duration{0, 101, 100, 40, 40, 0, 0} {
+		id := uint64(index + 2)
+		f.sendDispatch(id, withPriority(protocol.PriorityBestEffort))
+		f.jobs[id].StopsWithin = stopTime * time.Millisecond
+	}
+	require.Zero(t, f.runPartWithSlotTime(1, 100*time.Millisecond))
+	require.Empty(t, f.cancelled)
+	require.Zero(t, f.runPartWithSlotTime(1, 250*time.Millisecond))
+	require.Len(t, f.cancelled, 1, "2 slots suffice, which are free long before the CancelDelay")
+	require.Zero(t, f.runPartWithSlotTime(1, 10*time.Second))
+	require.ElementsMatch(t, []uint64{4, 5, 6}, f.cancelled)
+}
+
 // A request that P7 covers may need two thirds of its deadline.
 func TestConformingBatchGetsItsWidthWithinAThirdOfItsDeadline(t *testing.T) {
 	const reason, cancelDelay, deadline = "the batch lacks its extra slots", time.Second, 4 * time.Second

@@ -47,6 +47,8 @@ type Job struct {
 	Execution any
 	// IgnoresCancel is set by Executor.Cancel if the job may run to its end, so that no other job waits for its slots.
 	IgnoresCancel bool
+	// StopsWithin, unless 0, is the executor's estimate of a cancellation that is faster than the CancelDelay.
+	StopsWithin time.Duration
 
 	phase          phase
 	window         protocol.Window

@@ -49,7 +49,7 @@ func (h *Host) preemptJobs(now protocol.Time, worker *Worker) {
 				continue
 			}
 			for missing := requiredSlots - worker.getFreeSlots() - worker.countStoppingSlots(); missing > 0; {
-				preempted, yieldingSlots := worker.findJobToPreempt(now, job, nil)
+				preempted, yieldingSlots := worker.findJobToPreempt(now, &job.Assignment, nil)
 				if yieldingSlots < missing {
 					h.scheduleAfterMinRunTime(now, job)
 					return
@@ -69,14 +69,14 @@ func (h *Host) preemptJobs(now protocol.Time, worker *Worker) {
 // Within a class, the loss is the slot time so far. isExempt may be nil.
 func (w *Worker) findJobToPreempt(
 	now protocol.Time,
-	waiting *Job,
+	waiting *protocol.Assignment,
 	isExempt func(*Job) bool,
 ) (best *Job, yieldingSlots int) {
 	var bestClass int
 	var bestLoss time.Duration
 	for priority := range protocol.PriorityBestEffort + 1 {
 		for job := w.running[priority].last; job != nil; job = job.previous {
-			if !job.mayYieldTo(now, &waiting.Assignment) || isExempt != nil && isExempt(job) {
+			if !job.mayYieldTo(now, waiting) || isExempt != nil && isExempt(job) {
 				continue
 			}
 			yieldingSlots += job.SlotCount

@@ -21,7 +21,8 @@ import (
 //
 // A job with a Deadline that would exceed one of these budgets is rejected while another worker can still take it.
 //
-// The estimate of a prompt's time only decides when it starts. The measurements are in journal/prompt-budgets.md.
+// The estimate of a prompt's time decides when it starts, and when a unary job's prompt counts as read.
+// The measurements are in journal/prompt-budgets.md.
 const (
 	promptWaitDivisor = 8
 	unaryAgeDivisor   = 3
@@ -34,6 +35,8 @@ const (
 	// initialPromptTokenTime is promptTimes before the first measurement, for up to initialPromptTokens.
 	initialPromptTokenTime = 50 * time.Microsecond
 	initialPromptTokens    = 64_000
+	// slowOutputTokenTime is an upper estimate of a step without prompts.
+	slowOutputTokenTime = 30 * time.Millisecond
 	// unmeasuredPromptFactor bounds the error of an estimate from shorter prompts, whose tokens are faster.
 	unmeasuredPromptFactor = 3
 	// An estimate moves halfway to a longer sample. It moves slowly to a shorter one, which may have been cached.
@@ -63,6 +66,9 @@ func (t *promptTimes) predict(tokenCount uint32) time.Duration {
 	growth := protocol.GetAttentionFactor(float64(tokenCount)) / protocol.GetAttentionFactor(measuredCount)
 	return time.Duration(float64(tokenTime*time.Duration(tokenCount)) * max(growth, 1))
 }
+
+// EstimatePromptTokens returns the tokens that a server without measurements reads in duration.
+func EstimatePromptTokens(duration time.Duration) int { return int(duration / initialPromptTokenTime) }
 
 func (t *promptTimes) train(tokenCount uint32, duration time.Duration) {
 	estimate, sample := &t[getPromptClass(tokenCount)], max(duration/time.Duration(tokenCount), 1)
@@ -289,7 +295,8 @@ func (h *Host) enforcePromptBudgets(now protocol.Time, w *Worker) {
 		}
 		if job.Assignment.Priority == protocol.PriorityBestEffort && w.CancelDelay >= 0 {
 			budgetEnd := w.getPromptBudgetEnd(now, job)
-			if budgetEnd <= now && job.Stream {
+			// A batch of embeddings delays other prompts only by its current part.
+			if budgetEnd <= now && job.Endpoint != protocol.EndpointEmbeddings {
 				h.cancelJob(now, job, protocol.CodePreempted)
 				continue
 			}
@@ -303,9 +310,19 @@ func (h *Host) enforcePromptBudgets(now protocol.Time, w *Worker) {
 func (w *Worker) getPromptBudgetEnd(now protocol.Time, reading *Job) protocol.Time {
 	end := reading.deadline
 	addFirstToken := func(job *Job) {
-		if deadline := job.Assignment.Deadline; deadline != 0 && job.Assignment.Preempt && now.Sub(job.arrival) < deadline {
-			end = min(end, job.arrival.Add(w.prompts.getMaxWait(&job.Assignment, job.Size)))
+		deadline := job.Assignment.Deadline
+		if deadline == 0 || !job.Assignment.Preempt || now.Sub(job.arrival) >= deadline {
+			return
 		}
+		maxWait := w.prompts.getMaxWait(&job.Assignment, job.Size)
+		if !job.Stream && !reading.Stream {
+			// Both first tokens are hidden, so only a job that should have ended shows that the prompt has not.
+			if job.Size.MaxTokens == 0 {
+				return
+			}
+			maxWait += time.Duration(job.getMaxTokensPerSlot()-1) * slowOutputTokenTime
+		}
+		end = min(end, job.arrival.Add(maxWait))
 	}
 	for index := range deadlineQueueCount {
 		for job := w.queued[index].first; job != nil; job = job.next {

@@ -75,6 +75,73 @@ func TestUnaryPromptEndsAtItsEstimate(t *testing.T) {
 	assert.Len(t, f.started, 2)
 }
 
+func withUnaryEndpoint(endpoint protocol.Endpoint) option {
+	return func(d *protocol.Dispatch) { d.Stream, d.Endpoint = false, endpoint }
+}
+
+func TestUnaryPromptIsPreemptedOnlyWhileItDelaysAnother(t *testing.T) {
+	for name, c := range map[string]struct {
+		endpoint          protocol.Endpoint
+		promptTime        time.Duration
+		hasFirstToken     bool
+		expectedCancelled []uint64
+	}{
+		"long prompt":         {protocol.EndpointChatCompletions, 5 * time.Second, false, []uint64{1}},
+		"ended prompt":        {protocol.EndpointChatCompletions, 499 * time.Millisecond, false, nil},
+		"later first token":   {protocol.EndpointChatCompletions, 5 * time.Second, true, nil},
+		"batch of embeddings": {protocol.EndpointEmbeddings, 5 * time.Second, false, nil},
+	} {
+		f := newBatchingFixture()
+		f.sendDispatch(1, withLentPrompt(c.promptTime), withUnaryEndpoint(c.endpoint))
+		f.sendDispatch(2, withPreemption(time.Second), withPrompt(0), withDeadline(4*time.Second))
+		f.advanceTime(499 * time.Millisecond)
+		assert.Empty(t, f.cancelled, name)
+		if c.hasFirstToken {
+			f.host.HandleFirstToken(f.now, f.jobs[2])
+		}
+		f.advanceTime(time.Millisecond)
+		assert.Equal(t, c.expectedCancelled, f.cancelled, name)
+	}
+}
+
+// startUnaryJobs starts a best-effort prompt of 5 s, and then a conforming job with a deadline of 4 s.
+func startUnaryJobs(maxTokens uint32) *fixture {
+	f, unary := newBatchingFixture(), withUnaryEndpoint(protocol.EndpointChatCompletions)
+	f.sendDispatch(1, withLentPrompt(5*time.Second), unary)
+	f.sendDispatch(2, withPreemption(time.Second), withDeadline(4*time.Second), unary,
+		func(d *protocol.Dispatch) { d.Size.MaxTokens = maxTokens })
+	return f
+}
+
+func TestUnaryJobPreemptsAUnaryPromptOnlyOnceItShouldHaveEnded(t *testing.T) {
+	f := startUnaryJobs(11)
+	f.advanceTime(799 * time.Millisecond)
+	assert.Empty(t, f.cancelled)
+	f.advanceTime(time.Millisecond)
+	assert.Equal(t, []uint64{1}, f.cancelled)
+}
+
+func TestUnaryPromptDelaysNoUnaryJobWithoutATokenLimit(t *testing.T) {
+	const reason = "the prompt delays a conforming request for over a third of its deadline"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		f := startUnaryJobs(0)
+		f.advanceTime(4 * time.Second / 3)
+		assert.Equal(t, []uint64{1}, f.cancelled, reason)
+	})
+}
+
+func TestUnaryPromptThatOutlastsItsEstimateIsPreempted(t *testing.T) {
+	const reason = "the prompt still delays a conforming request"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		f := newBatchingFixture()
+		f.sendDispatch(1, withLentPrompt(time.Second), withUnaryEndpoint(protocol.EndpointChatCompletions))
+		f.advanceTime(time.Second)
+		f.sendDispatch(2, withPreemption(time.Second), withPrompt(0), withDeadline(3*time.Second))
+		f.advanceTime(time.Second)
+		assert.Equal(t, []uint64{1}, f.cancelled, reason)
+	})
+}
+
 func TestCachedPromptWaitsWhileACacheMissWouldBeInTime(t *testing.T) {
 	withCachedTokens := func(d *protocol.Dispatch) { d.Assignment.CachedTokens = d.Size.PromptTokens }
 	f := newBatchingFixture()
