@@ -30,3 +30,10 @@ Simulated, with 16 servers, unary best-effort requests and one seed. The cells a
 | Long unary requests, 10 | 139, 219 | 152, 206 | 169, 215 |
 | Streamed chats, 10 | 0, 300 | 0, 300 | 0, 300 |
 | Unary chats, 10 | 3, 148 | 3, 148 | 2, 146 |
+
+`scenarios/tokens`, which are nearly all streams, with this fix and the two of embeddings. One run each, all four at once on three cores. The late requests were not traced; Mooncake has failed by one request in about a third of its earlier runs.
+
+| Scenario | Useful work in the flooded phases before, % | After, % | Late before, after |
+|---|---|---|---|
+| `azure.yaml` | 95.3, 95.4, 95.0 | 94.5, 95.5, 95.6 | 1, 0 |
+| `mooncake.yaml` | 60.3, 82.9, 88.6 | 62.9, 81.2, 88.8 | 0, 1 |
