@@ -9,6 +9,8 @@
 - **Rejected.** Keeping the first name in `--data-dir` covers neither a first start nor a new pod.
 - **Cost.** A llama.cpp without `--alias` needs an upgrade step. On SGLang a request holds its slot for one or two more round trips. On a mock, in three runs of 3,000 requests on 3 busy cores, a request took
   231 to 261 µs instead of 102 to 207 with one slot, and 38 to 56 instead of 37 to 65 with 32 slots, where 15 responses shared a read. A real SGLang was not measured.
-- **Open.** A stream's events are not held for the check, so within that health interval they are delivered, and billed if the client cancels or the output ends the stream. A check before the first event would add the round trip to each first token, and was not built.
+- **Stopped streams.** A stream with content that its client cancelled, or that its own output ended, skipped the check and was billed. It now waits for the same list, and a wrong one makes it unbilled.
+  That holds its slot as a completion's: one or two round trips, and at most 50 ms. A preempted stream is never billed, so it does not wait. One whose outcome cannot wait for the executor, at its timeout, is unchecked.
+- **Open.** A stream's events are not held for the check, so within that health interval they are delivered. A check before the first event would add the round trip to each first token, and was not built.
   As in the health checks, a server that gives no list passes.
-- **Test.** `TestModelListIsChecked` ("unstated file"), `TestReplacedSGLangCompletesNoRequestBeforeTheNextHealthCheck`. `TestCancelledStreamOfAReplacedSGLangIsNotBilled` is expected to fail.
+- **Test.** `TestModelListIsChecked` ("unstated file"), `TestReplacedSGLangCompletesNoRequestBeforeTheNextHealthCheck`, `TestCancelledStreamOfAReplacedSGLangIsNotBilled`, `TestOversizedStreamOfAReplacedSGLangIsNotBilled`, `TestUnbilledStreamOfSGLangWaitsForNoModelList`.

@@ -204,7 +204,7 @@ func (b *Backend) endCall(c *call, completion core.Completion) {
 				b.waitForPromptEnd(ctx)
 				b.driver.Update(func(now protocol.Time, host *core.Host) { b.completeCall(now, host, c, completion) })
 			}()
-		case !completion.Failed && completion.BackendStatus == 0 && b.profile.Load().isSGLang():
+		case c.mayBeBilled(&completion) && b.profile.Load().isSGLang():
 			b.completeAfterModelCheck(now, host, c, completion)
 		default:
 			b.completeCall(now, host, c, completion)

@@ -14,7 +14,7 @@ import (
 // maxModelListWait bounds the time for which one read of the list delays completions, and their slots.
 const maxModelListWait = 25 * time.Millisecond
 
-// confirmation holds the successful calls of SGLang, whose responses repeat the request's name whatever the model.
+// confirmation holds the billable calls of SGLang, whose responses repeat the request's name whatever the model.
 type confirmation struct {
 	maxWait time.Duration
 	// calls starts with the coveredCount calls that ended before the current read began.
@@ -29,6 +29,12 @@ type confirmation struct {
 type unconfirmedCall struct {
 	call       *call
 	completion core.Completion
+}
+
+// mayBeBilled is true for a success, and for a stream with content that its client or its own output has ended.
+func (c *call) mayBeBilled(completion *core.Completion) bool {
+	return !completion.Failed && completion.BackendStatus == 0 ||
+		c.contentEventCount > 0 && (completion.IsInvalidOutput || completion.IsOutputTooLarge || c.job.HasBillableStop())
 }
 
 // completeAfterModelCheck completes c once a list that was requested after its response has the expected model,
@@ -64,7 +70,7 @@ func (b *Backend) confirmCalls(ctx context.Context, maxWait time.Duration) {
 				b.client.CloseIdleConnections(0) // Health checks must not reach the previous server.
 				for index := range state.calls {
 					completion := &state.calls[index].completion
-					*completion = core.Completion{Failed: true, Tokens: completion.Tokens}
+					*completion = core.Completion{Failed: true, IsWrongModel: true, Tokens: completion.Tokens}
 				}
 			}
 			b.completeUnconfirmedCalls(now, host, state.coveredCount)

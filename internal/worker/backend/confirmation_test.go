@@ -3,6 +3,7 @@ package backend
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -104,4 +105,65 @@ func TestCompletionIsNotConfirmedOnAConnectionToThePreviousServer(t *testing.T) 
 	result, _ := f.waitForResult(id)
 	require.False(t, result.Outcome.Billed)
 	require.Contains(t, f.getProblem(), `lists ["other"]`)
+}
+
+// startSGLangStream returns a request that has delivered its first token, and generates no other.
+func startSGLangStream(t *testing.T, isReplaced bool) (f *fixture, id uint64) {
+	f, replaceModel := startReplaceableSGLang(t, func(writer http.ResponseWriter, request *http.Request) {
+		readBody(request)
+		writeFlushed(writer, tokenEvent)
+		<-request.Context().Done()
+	})
+	if isReplaced {
+		replaceModel()
+	}
+	id = f.submitRequest(protocol.EndpointChatCompletions, `{"stream":true}`)
+	f.waitUntil("the first token", func() bool { return f.replies.Streams[id] != "" })
+	return f, id
+}
+
+func TestCancelledStreamOfAReplacedSGLangIsNotBilled(t *testing.T) {
+	t.Parallel()
+	for _, reason := range []protocol.StopReason{protocol.StopCancel, protocol.StopCancelBilled} {
+		for _, isReplaced := range []bool{false, true} {
+			f, id := startSGLangStream(t, isReplaced)
+			f.stopRequest(id, reason)
+			result, _ := f.waitForResult(id)
+			require.Equal(t, protocol.CodeCancelled, result.Outcome.Cause)
+			require.Equal(t, !isReplaced, result.Outcome.Billed, "reason %d", reason)
+		}
+	}
+}
+
+func TestOversizedStreamOfAReplacedSGLangIsNotBilled(t *testing.T) {
+	t.Parallel()
+	for _, isReplaced := range []bool{false, true} {
+		release := make(chan struct{})
+		f, replaceModel := startReplaceableSGLang(t, func(writer http.ResponseWriter, request *http.Request) {
+			readBody(request)
+			writeFlushed(writer, tokenEvent)
+			<-release
+			writeFlushed(writer, "data: "+strings.Repeat("a", 2*testMaxOutputBytes))
+		})
+		if isReplaced {
+			replaceModel()
+		}
+		id := f.submitRequest(protocol.EndpointChatCompletions, `{"stream":true}`)
+		f.waitUntil("the first token", func() bool { return f.replies.Streams[id] != "" })
+		close(release)
+		result, _ := f.waitForResult(id)
+		require.Equal(t, !isReplaced, result.Outcome.Billed)
+	}
+}
+
+// A read of the list would withdraw the worker.
+func TestUnbilledStreamOfSGLangWaitsForNoModelList(t *testing.T) {
+	t.Parallel()
+	f, id := startSGLangStream(t, true)
+	f.Update(func(now protocol.Time, host *core.Host) {
+		host.AbortJobs(now, f.backend.worker, protocol.CodePreempted)
+	})
+	f.waitForResult(id)
+	f.waitUntil("the free slot", func() bool { return f.backend.worker.GetUsedSlots() == 0 })
+	require.Empty(t, f.getProblem())
 }

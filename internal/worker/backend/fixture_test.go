@@ -181,11 +181,13 @@ func (f *fixture) submitRequest(endpoint protocol.Endpoint, body string) uint64 
 	return f.lastID
 }
 
-func (f *fixture) cancelRequest(id uint64) {
+func (f *fixture) cancelRequest(id uint64) { f.stopRequest(id, protocol.StopCancel) }
+
+func (f *fixture) stopRequest(id uint64, reason protocol.StopReason) {
 	f.Update(func(now protocol.Time, host *core.Host) {
 		f.replies.AcknowledgeContent(now, host)
 		host.HandleStop(now, f.replies.Session, &protocol.Stop{Incarnation: f.backend.worker.Incarnation,
-			Assignment: protocol.AssignmentID(id), Reason: protocol.StopCancel})
+			Assignment: protocol.AssignmentID(id), Reason: reason})
 	})
 }
 

@@ -47,21 +47,3 @@ func TestStreamThatOllamaAbortsIsNotBilled(t *testing.T) {
 		require.False(t, result.Outcome.Billed, reason)
 	})
 }
-
-func TestCancelledStreamOfAReplacedSGLangIsNotBilled(t *testing.T) {
-	t.Parallel()
-	const reason = "another model's output is billed"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		f, replaceModel := startReplaceableSGLang(t, func(writer http.ResponseWriter, request *http.Request) {
-			readBody(request)
-			writeFlushed(writer, tokenEvent)
-			<-request.Context().Done()
-		})
-		replaceModel()
-		id := f.submitRequest(protocol.EndpointChatCompletions, `{"stream":true}`)
-		f.waitUntil("the first token", func() bool { return f.replies.Streams[id] != "" })
-		f.cancelRequest(id)
-		result, _ := f.waitForResult(id)
-		require.False(t, result.Outcome.Billed, reason)
-	})
-}

@@ -34,13 +34,15 @@ type Completion struct {
 	IsOutputTooLarge bool
 	// IsInvalidOutput, with Failed, says that the output itself is the failure, and not the server.
 	IsInvalidOutput bool
+	// IsWrongModel, with Failed, says that another model generated the output, so that no part of it is billed.
+	IsWrongModel bool
 	// Body is the response of a unary job or, after a failure, {"error": {...}} or nil.
 	// The Host retains one that is longer than protocol.OutputBlockBytes, and copies any other.
 	Body []byte
 }
 
 // Complete frees the slot of a job whose executor has stopped, and publishes the
-// outcome if there is none yet. After a cancellation only completion.Tokens counts.
+// outcome if there is none yet. After a cancellation only completion.Tokens and IsWrongModel count.
 func (h *Host) Complete(now protocol.Time, job *Job, completion Completion) {
 	worker, outcome := job.Worker, &job.outcome
 	var body []byte
@@ -88,6 +90,7 @@ func (h *Host) Complete(now protocol.Time, job *Job, completion Completion) {
 		worker.promptJob = nil
 	}
 	job.setTokens(completion.Tokens)
+	job.delivery.isWrongModel = completion.IsWrongModel
 	isAsking := outcome.Cause == protocol.CodeOutputTooLarge && job.pendingAckCount > 0
 	if job.isEndedByOutput() && job.phase != phaseAborted && !isAsking {
 		job.requestDeliveredBytes(now, body)
@@ -141,7 +144,7 @@ func (h *Host) abortJob(now protocol.Time, job *Job, cause protocol.Code) {
 func (h *Host) setFinalOutcome(now protocol.Time, job *Job) {
 	outcome := &job.outcome
 	outcome.Execution = now.Sub(job.start)
-	outcome.Billed = job.isBilled()
+	outcome.Billed = job.isBilled() && !job.delivery.isWrongModel
 	outcome.IsKeyless = outcome.Cause == protocol.CodeNone && job.dependsOnItsGateway()
 	if outcome.Billed && job.isEndedByOutput() {
 		job.excludeUndeliveredTokens()

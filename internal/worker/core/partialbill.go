@@ -49,6 +49,8 @@ type streamDelivery struct {
 	hasReachedTimeout bool
 	// isExecutorOverdue says that the outcome of a job in phaseCancelling waits only for Acks.
 	isExecutorOverdue bool
+	// isWrongModel is Completion.IsWrongModel.
+	isWrongModel bool
 	// marginStart is the start of the job's protocol.GetTimeoutMargin.
 	marginStart protocol.Time
 	// timeoutAt is when the leader fails the ticket unbilled.
@@ -59,6 +61,11 @@ type streamDelivery struct {
 
 func (j *Job) isEndedByOutput() bool {
 	return j.outcome.Cause.IsCausedByOutput() || j.delivery.hasReachedTimeout
+}
+
+// HasBillableStop reports whether the job was stopped for a cause that bills a stream's delivered content.
+func (j *Job) HasBillableStop() bool {
+	return j.outcome.Cause == protocol.CodeCancelled || j.isEndedByOutput()
 }
 
 // setTimeoutMargin starts the margin at start, but leaves the job at least half of its time.
