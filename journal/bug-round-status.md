@@ -109,21 +109,21 @@ A fix of another part of the bug does not count as an attempt at the rest.
 | scheduler 2 | Fixed | `TestSmallContractsMeetTheirDeadlinesInAFloodWithASlowCommit` | | | [1](bugs/small-contracts-late-in-a-full-model.md) |
 | peak 1 | Partly | `TestStartedHandshakeDoesNotWaitBehindNewConnections` | `TestPeakKeepsEveryPromise` | Attempt | [1](tls-peak.md) [2](tls-on-separate-machines.md) |
 | ci 1 | Fixed | `TestBestEffortQueueShrinksWhileNoJobEnds` | | | [1](bugs/stalled-pool-admits-for-a-second.md) |
-| K1 | Partly | `TestRollbackOfTheLastWriteBeforeACrashIsDetected` | `TestRollbackOfAWholeMachineLosesNoCommittedEntry` | Proof; **neither** for the 200 ms before a power loss | [1](bugs/guard-votes-without-a-watermark.md) |
+| K1 | Partly | `TestRollbackOfTheLastWriteBeforeACrashIsDetected` | `TestRollbackOfAWholeMachineLosesNoCommittedEntry` | Proof; attempt for the 200 ms before a power loss, which works and was left out for its cost | [1](bugs/guard-votes-without-a-watermark.md) |
 | K2 | Open | | `TestWriteIsCompleteOnlyOnceTheClientHasAcknowledgedIt` | Attempt, proof | [1](bugs/unacknowledged-response-counts-as-fetched.md) |
 | K3 | Fixed | `TestWorkerWithoutADataDirectoryKeepsItsResultsThroughACrashAndWaitsAtAStop` | | | [1](bugs/results-billed-without-a-store.md) |
 | K4 | Open | | `TestStreamThatItsTenantPreemptsIsBilled`; `TestStreamThatEndsWithAnUnlistedErrorAboutItsOutputIsBilled`, `TestStreamWhoseOwnSequencesFillAUnifiedCacheIsBilled` | Attempt, proof; proof | [1](no-free-output.md) |
-| K5 | Partly | `TestResultBeyondAnAccountsRoomCanBeCredited` | The new 429: `TestRoomForUnfetchedResultsIsIndependentOfOtherTenants` | **Neither** | [1](bugs/credit-depends-on-other-tenants.md) |
-| K6 | Open | | `TestStreamThatOllamaAbortsIsNotBilled`; a slow server at `request_timeout`, in the same row | Proof; **neither**, only a measurement | [1](no-free-output.md) |
+| K5 | Partly | `TestResultBeyondAnAccountsRoomCanBeCredited` | The new 429: `TestRoomForUnfetchedResultsIsIndependentOfOtherTenants` | Attempt | [1](bugs/credit-depends-on-other-tenants.md) |
+| K6 | Open | | `TestStreamThatOllamaAbortsIsNotBilled`; a slow server at `request_timeout`, in the same row | Proof; attempt | [1](no-free-output.md) |
 | K7 | Partly | `TestNoContentIsReportedForAClientThatHadLeft` | `TestResultThatADeadGatewayHasWrittenStaysBilled` | Attempt, proof | [1](bugs/cancellation-bill-of-silent-gateway.md) |
-| K8 | Partly | `TestReplacedSGLangCompletesNoRequestBeforeTheNextHealthCheck` | `TestCompletionOfAReplacedSGLangWithASlowListIsNotBilled`; `TestOtherWeightsUnderTheSameNameAreNotBilled`; `TestCancelledStreamOfAReplacedSGLangIsNotBilled` | Attempt, proof; proof; **neither** | [1](bugs/another-model-is-billed.md) [2](bugs/model-list-check-is-slow-or-stale.md) |
-| K9 | Partly | `TestLimitsContinueAcrossAMove` | `TestDebtOfAnIdleTenantOutlastsTheHandoverOfItsMove` | **Neither** | [1](bugs/move-resets-limits.md) |
+| K8 | Partly | `TestReplacedSGLangCompletesNoRequestBeforeTheNextHealthCheck`, `TestCancelledStreamOfAReplacedSGLangIsNotBilled` | `TestCompletionOfAReplacedSGLangWithASlowListIsNotBilled`; `TestOtherWeightsUnderTheSameNameAreNotBilled` | Attempt, proof; proof | [1](bugs/another-model-is-billed.md) [2](bugs/model-list-check-is-slow-or-stale.md) |
+| K9 | Partly | `TestLimitsContinueAcrossAMove` | `TestDebtOfAnIdleTenantOutlastsTheHandoverOfItsMove` | Attempt | [1](bugs/move-resets-limits.md) |
 | K10 | Open | | `TestClusterTimeReturnsOnceAWrongStepOfTheClocksIsReverted` | Attempt, proof | [1](bugs/wrong-clock-step-dates-bills-late.md) |
 | K11 | Partly | `TestWaitForAWriteCountsTowardTheDeadline` | `TestRefusalOfAGatewayThatNeverReachedAGuardIsMarked`, `TestResponseThatIsDelayedAfterItsWriteIsLate` | Proofs | [1](bugs/unknown-gateway-refusals-unmarked.md) [2](bugs/report-omits-the-wait-for-a-write.md) |
 | K12 | Fixed | `TestZoneVerdictClaimsNothingOfGatewaysAndTheResultStore`: it says "unknown" | | | [1](bugs/zone-verdict-covers-unchecked-nodes.md) |
 | K13 | Partly | `TestLlamaServerWithAUnifiedCacheIsRefused` | `TestLongPromptFailsNoOtherRequestInAUnifiedCache` | Attempt | [1](bugs/unified-cache-fails-other-requests.md) |
 | K14 | Fixed | `TestLlamaServerGetsOneChoiceFirstOfATextCompletionWithMedia`, for the last known input. Others may exist | | | [1](bugs/long-prompt-with-choices-aborts-llamacpp.md) |
-| K15 | Partly | `TestSGLangThatIgnoresTheSaltIsRefusedWithoutACacheReport` | `TestUnknownServerThatIgnoresCacheSaltIsRefused` | **Neither** | [1](bugs/ignored-cache-salt-is-accepted.md) |
+| K15 | Partly | `TestSGLangThatIgnoresTheSaltIsRefusedWithoutACacheReport` | `TestUnknownServerThatIgnoresCacheSaltIsRefused` | Attempt, which also refuses safe servers | [1](bugs/ignored-cache-salt-is-accepted.md) |
 | K16 | Partly | `TestOllamaMayStallForLongerOnlyAfterAnEarlierStall` | `TestPromptBeyondTheLoadTimeoutKeepsOllamaLive`, `TestPromptOfAnotherWorkerOnTheSameOllamaIsNoHang` | Attempt, proof | [1](bugs/long-prompt-withdraws-ollama.md) [2](bugs/shared-ollama-prompt-withdraws-worker.md) |
 | K17 | Partly | `TestRevocationCoversAConnectedCertificateFromAFastClock`, `TestCommandsRefuseARevokedGuard` | `TestRevocationCoversAnUnconnectedCertificateFromAFastClock`, `TestIsolatedGuardRefusesARevokedTokenWithAnOperatorCertificate`; `TestCommandsRefuseARevokedGuardWithoutAnotherGuard` | Attempts, proofs; proof | [1](bugs/revocation-misses-fast-clock.md) [2](bugs/isolated-guard-accepts-revoked-token.md) [3](bugs/commands-trust-revoked-guard.md) |
 | K18 | Partly | `TestGatewayRepeatsEveryRevocationThatARestoreHasLost` | `TestOldCopyDeclaredMovedRevivesNoKey` | Attempt, proof | [1](bugs/restore-drops-revocation-report.md) |

@@ -57,7 +57,7 @@ Two promises meet in a stream that fails after output: a failure is not billed, 
 
 | Case | Examined | Result |
 |---|---|---|
-| A slow server's stream at `request_timeout` is billed | Leaving it unbilled if its tokens came ten times slower than usual | On llama.cpp a tenant's own prompt of 12,000 tokens slowed its stream from 0.19 to 9.4 ms a token, and `n_probs` to 0.65 ms. The rule would be a new way to free output, so it was not built |
+| A slow server's stream at `request_timeout` is billed | Leaving it unbilled if its tokens came ten times slower than usual | On llama.cpp a tenant's own prompt of 12,000 tokens slowed its stream from 0.19 to 9.4 ms a token, and `n_probs` to 0.65 ms. The rule would be a new way to free output, so it was not kept: see below |
 | Ollama's abort after 31 equal tokens is billed | | A tenant can ask for those tokens, and the bytes are the same as a model's own loop |
 | A tenant preempts its own stream | Letting its in-floor request wait, or taking another tenant's stream first | The first misses a deadline for any tenant whose overflow fills a worker. Two tenants defeat either rule, and billing too, by preempting each other's streams. Not built |
 | An unlisted error, or SGLang's abort on NaN, after output | Billing unless a probe fails too | A fault of one request, such as a NaN, passes the probe. Not built |
@@ -77,3 +77,16 @@ or by withholding a best-effort stream's output until its end. So the billing pr
 
 The first row is also the ordinary traffic of a tenant that sends batch work beside its contract: it would pay for 24 responses that the scheduler truncated, and again for their retries. The second row shows that a customer with two tenants keeps all the free output. So the patch was not kept.
 The attempt also showed that `TestStreamThatItsTenantPreemptsIsBilled` could not have passed, because its Acks named another tenant than its stream. It now passes with the patch.
+
+## A slow server's timeout, measured
+
+`experiments/slow-timeout-unbilled.patch` leaves a stream unbilled at its timeout if it took over 10 times its worker's usual time. It ran in virtual time on the worker's core, with a `request_timeout` of 9 s and the token times that were measured on llama.cpp above.
+
+| Cause | Tokens delivered | With the patch |
+|---|---|---|
+| The server is 50 times slower | 828 | Unbilled, as promised |
+| The server is 5 times slower | 8,289 | Still billed |
+| The tenant's `ignore_eos`, or `n_probs` | 41,447, or 12,115 | Billed |
+| The tenant's long prompt (9.4 ms a token) | 837 | **Free** |
+
+The first and the last row have the same speed, so no factor separates them. The patch was not kept. A model of the time for each token by context length was not built.

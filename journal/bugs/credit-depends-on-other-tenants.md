@@ -5,6 +5,8 @@
 - **Cause:** The ledger bounded its memory by settling further completions at once.
 - **Fix:** From cluster version 1 it tracks every completion. At the same bound, the leader refuses the account's best-effort requests instead.
 - **Cost:** In-floor requests are never refused, so a contract that fetches nothing can hold its floor times the retention in the ledger, at about 130 bytes each. Completions from before 0.4.0 were never tracked.
-- **Open:** That refusal still depends on other tenants (`TestRoomForUnfetchedResultsIsIndependentOfOtherTenants`, expected to fail). No fix was built: a fixed bound of 4,096 would refuse asynchronous batches that pass today,
-  and one of 524,288 lets each tenant and model take 68 MB on every replica.
+- **Open:** That refusal still depends on other tenants (`TestRoomForUnfetchedResultsIsIndependentOfOtherTenants`, expected to fail).
+- **Attempt:** `experiments/fixed-unsettled-room.patch` gives each account a fixed room. In one ledger, 8 tenants filled theirs (one run). With 4,096 it took 4 MB, but refuses a lone batch at 1/128 of today's size.
+  With 65,536 it took 71 MB, and a snapshot 31 MB and 0.24 s. With 524,288, which refuses nothing that passes today, it took 570 MB, and a snapshot 258 MB and 2.0 s.
+  Each further tenant or model adds 71 MB on every replica, without a bound. Not kept: a room that is independent of others is either small or unbounded in sum.
 - **Test:** `TestResultBeyondAnAccountsRoomCanBeCredited`, `TestAccountWithoutRoomForResultsGetsOnlyItsFloor`.

@@ -12,3 +12,23 @@
   Recovering after every start without a watermark would stop a cluster of such containers whenever one guard is down and another restarts.
 - **Cost:** One `pwrite` of about 100 bytes for each batch: 2.9 to 3.3 µs with its encoding (`BenchmarkWriteWatermark`). A guard whose watermark disk fails is now unavailable.
 - **Test:** `TestReplicaDoesNotStartWithoutAWatermark`, `TestReplicaAcknowledgesNothingWhileItsWatermarkFails`, `TestRollbackOfTheLastWriteBeforeACrashIsDetected`.
+
+## A sync before each acknowledgement, measured
+
+`experiments/synced-watermarks.patch` has two designs, which `WATERMARK_SYNC` selects, and two tests. Each cell has three alternating runs on 3 shared cores of an overloaded machine, with all logs and watermarks on one disk.
+
+| | Background sync (released) | `serial`: after the log's | `parallel`: beside the log's |
+|---|---|---|---|
+| A rollback of the last write before a power loss is detected | 0 of 5 | 5 of 5 | 5 of 5 |
+| Replicas that take an unfinished write for a rollback | 0 of 3 | 0 of 3 | **3 of 3** |
+| `BenchmarkCommit`, 128 bytes, p50 ms | 0.38, 0.34, 0.63 | 1.08, 1.10, 0.96 | 0.49, 1.10, 1.00 |
+| 8 KiB, two in flight, p50 ms | 1.03, 0.81, 0.84 | 1.62, 2.12, 1.36 | 0.95, 1.55, 1.31 |
+| The same, commits a second | 1,180, 1,544, 1,632 | 784, 753, 1,223 | 1,420, 970, 1,152 |
+| `bench` at 2,894 attempts a second, commit p50 ms | 3.0, 3.2, 2.8 | 4.3, 6.0, 4.6 | 3.6, 3.4, 3.8 |
+| The same, admitted a second | 2,735, 2,862, 2,894 | 2,861, 2,842, 2,894 | 2,894, 2,839, 2,894 |
+
+The first released run of `bench` failed its verdict, and the other eight passed. At 4,891 attempts a second the cores were saturated: all designs admitted between 667 and 3,531, so the highest rate of decisions is unmeasured.
+
+`parallel` is wrong: a crash in a write leaves the watermark ahead of the log, so a power loss of a busy group can put every replica into recovery.
+`serial` closes the window, but a commit takes 1.5 to 3 times as long, and waits for the watermark's disk, by default the machine's own. It was not kept: neither a slow disk of that kind nor the peak load was measured with it.
+So this part has a known fix, which was left out for its cost.
