@@ -15,3 +15,15 @@ With a leader's kill as well, the new leader took those requests for an excess, 
 
 - **Cost.** Such long requests wait more. In the first script, 5 of the bursting contract's 110 were late, against 1. In the second, three wide requests waited 4 s, where four had been preempted.
 - **Tests.** The three of `mixed_deadlines_test.go`, and `TestJobOfAnExcessTenantYieldsWithinAThirdOfALongDeadline`.
+
+## Regressions of 1 and 2
+
+An independent tester (a model) of the change put a nearly idle contract of 300 ms, with most of the capacity, beside small ones with longer deadlines.
+
+- An accepted burst of 18 requests of 0.75 s ran 7 at a time, and 6 to 11 were late.
+- One long wide request kept another tenant's short wide ones waiting for 4 to 10 s, beside 55 idle slots.
+
+Both rules now apply only once the shard's assured requests need half of the slots (`TestLongJobsTakeHalfOfTheSlotsBesideAShorterDeadline`). Half is a choice, not a measured optimum.
+The conflict remains: a protected request that outlasts the shortest deadline makes that contract late if it takes its slot, and can be late itself if it does not. Only `apply` could end it, by selling less.
+Open on each side: a burst that needs over half of the slots, and one of requests that are not expected to be long. Those made 20 to 79 of 1,000 late just below the threshold, and 26 to 265 of 1,100 with a generous `max_tokens` after short outputs, on both builds.
+The README has their tests; the simulation does not show the case at the threshold. All seven scripts of the fixed cases passed once on the final rule.

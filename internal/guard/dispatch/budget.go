@@ -18,9 +18,9 @@ import (
 //  2. Beyond that, a conforming job is protected in the burst slots, which the floors do not need. There are more of
 //     them for a job that is wider than the concurrency, and for a contract whose jobs usually end in time.
 //  3. If its MaxTokens ends it in time, it is also protected in other contracts' idle slots, up to its contract's
-//     burst; a long job only if it ends in time for the pool's shortest deadline. That ends, and the burst slots are
-//     halved, once the contract has used the slot time of one burst beyond its concurrency. Unused concurrency repays
-//     that debt.
+//     burst. Beyond half of the pool, a long job must end in time for the shortest deadline. That ends, and the burst
+//     slots are halved, once the contract has used the slot time of one burst beyond its concurrency. Unused
+//     concurrency repays that debt.
 //  4. Any other job may borrow the spare slots, which are in no contract's concurrency. After maxIdleWait it takes a
 //     slot that nobody else needs, rather than time out beside it.
 //  5. If contracts hold more than their concurrencies and the burst slots, as after a change of the floors, another
@@ -123,7 +123,7 @@ func (f *flow) grantBudget(now protocol.Time, job *Job) bool {
 		job.mayPreemptBorrowed = job.isTimely
 		// Its MinRunTime follows its own deadline, so it would keep the slots of a contract with a shorter one.
 		outlastsOthers := f.deadline > p.minDeadline && job.expected > minRunFraction*p.minDeadline
-		return !outlastsOthers || borrowedSlots == 0 || borrowedSlots+job.slotCount <= limit
+		return !outlastsOthers || p.leavesHalfOfTheSlots(job) || borrowedSlots == 0 || borrowedSlots+job.slotCount <= limit
 	}
 	if f.debt < f.getDebtLimit() {
 		limit += f.getTransitSlots()
@@ -171,16 +171,23 @@ func (f *flow) grantBurst(now protocol.Time, job *Job) bool {
 	return job.usesBurstSlots
 }
 
-// mayTakeIdleSlots applies rule 3. A long job must end in time for the contracts whose slots it takes, and is in
-// transit for a smaller part of its time than a nominal one.
+// mayTakeIdleSlots applies rule 3. A long job is in transit for a smaller part of its time than a nominal one.
 func (f *flow) mayTakeIdleSlots(job *Job) bool {
 	p := f.pool
 	deadline, limit := f.deadline, p.addTransit(int32(p.slotCount))
 	if job.isLong {
 		transitRatio := min(p.overhead/max(job.expected, minDivisorSeconds), p.transitRatio)
-		deadline, limit = p.minDeadline, int32(float64(p.slotCount)*(1+transitRatio))
+		if limit = int32(float64(p.slotCount) * (1 + transitRatio)); !p.leavesHalfOfTheSlots(job) {
+			deadline = p.minDeadline
+		}
 	}
 	return job.bound != 0 && job.bound <= minRunFraction*deadline && p.countAssuredSlots()+p.otherShardShare < limit
+}
+
+// leavesHalfOfTheSlots reports whether this shard's assured jobs, with job, need at most half of the pool. That bounds
+// the idle slots in which jobs may outlast the pool's shortest deadline.
+func (p *pool) leavesHalfOfTheSlots(job *Job) bool {
+	return 2*(p.countAssuredSlots()+job.slotCount) <= int32(p.slotCount)
 }
 
 // addTransit returns the assigned slots that keep slotCount slots busy.

@@ -4,6 +4,11 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 // newMixedDeadlinesScenario has 64 slots, and one contract of testDeadline at half of its floor.
@@ -41,4 +46,57 @@ func TestTurnToLongRequestsWithMaxTokensAndASlowCommitDelaysNoOther(t *testing.T
 		return short(random)
 	}})
 	assertLatencyFloor(t, s.run(), 1)
+}
+
+// submitBesideAnIdleContract submits long jobs for each of tenantCount small contracts with a deadline of 2 s,
+// in a pool that is sold to an idle contract of testDeadline. It returns how many got no slot at once.
+func submitBesideAnIdleContract(tenantCount, jobCount int, sequences uint32) (waitingCount int) {
+	s := newScenario(fastCancel, shortCommit)
+	s.workers = 8
+	s.addTenants(1, tenantSpec{floorRPS: 580})
+	s.addTenants(tenantCount, tenantSpec{floorRPS: 50 / uint32(tenantCount), deadline: 2 * time.Second})
+	built := s.buildCatalog()
+	for index := range tenantCount {
+		built.Plans[0].Contracts[index+1].Burst = uint32(jobCount)
+	}
+	scheduler := New(Config{})
+	scheduler.SetCatalog(testStart, built)
+	completeJobs(scheduler)
+	for index := range tenantCount * jobCount {
+		job := newWideJob(protocol.TenantID(2 + index%tenantCount))
+		job.Features.Deadline = 2 * time.Second
+		job.Features.Size.MaxTokens, job.Features.Size.Sequences = 800*sequences, sequences
+		if scheduler.Submit(testStart, job); job.assignedAt == 0 {
+			waitingCount++
+		}
+	}
+	return waitingCount
+}
+
+func TestLongJobsTakeHalfOfTheSlotsBesideAShorterDeadline(t *testing.T) {
+	assert.Zero(t, submitBesideAnIdleContract(1, 18, 1), "a burst")
+	assert.Zero(t, submitBesideAnIdleContract(3, 1, testSlots), "wide jobs")
+}
+
+func TestBurstOfLongJobsTakesAllIdleSlotsBesideAShorterDeadline(t *testing.T) {
+	knownbug.ExpectFailure(t, "Should be zero", func(t *testing.T) {
+		assert.Zero(t, submitBesideAnIdleContract(1, 48, 1))
+	})
+}
+
+// The contract's earlier outputs were short, so its jobs are not expected to be long.
+func TestBurstOfUnexpectedlyLongJobsDelaysNoContractWithAShortDeadline(t *testing.T) {
+	knownbug.ExpectFailure(t, "is not greater than or equal to", func(t *testing.T) {
+		s := newMixedDeadlinesScenario()
+		short, long := newFixedSize(50*time.Millisecond), newFixedSize(4*time.Second)
+		requestCount := 0
+		s.addTenants(1, tenantSpec{floorRPS: 200, deadline: 10 * time.Second, rate: 40, stop: 6 * time.Second,
+			statedTokens: 1100, size: func(random *rand.Rand) (uint32, uint32) {
+				if requestCount++; requestCount > 160 {
+					return long(random)
+				}
+				return short(random)
+			}})
+		assertLatencyFloor(t, s.run(), 1)
+	})
 }
