@@ -46,6 +46,7 @@ func BenchmarkCommit(b *testing.B) {
 			applied := make(chan struct{}, shape.inflightCount)
 			c := startCluster(b, threeVoters, nil, func(config *replication.Config, machine *listMachine) {
 				discardLogs(config)
+				config.WatermarkFile = config.Directory + ".watermark"
 				config.MinSilence, config.DiskStallTimeout = 5*time.Second, time.Minute
 				machine.onApply = func([]byte) {
 					if machine.getTenure() != 0 {

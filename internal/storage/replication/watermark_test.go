@@ -3,6 +3,7 @@ package replication_test
 import (
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -101,6 +102,37 @@ func TestRollbackOfTheLastWriteBeforeACrashIsDetected(t *testing.T) {
 	c.stopReplicas(c.listRunning()...)
 
 	require.NoError(t, os.WriteFile(watermarkFile, watermark, 0o600))
+	require.NoError(t, os.RemoveAll(hotDirectory))
+	require.NoError(t, os.Rename(backup, hotDirectory))
+	assert.True(t, c.startReplica(2).GetStatus().Recovering)
+}
+
+func TestRollbackOfTheLastWriteBeforeAPowerLossIsDetected(t *testing.T) {
+	var synced sync.Map // by path, the content of a watermark at its last sync
+	c := startCluster(t, threeVoters, nil, func(config *replication.Config, _ *listMachine) {
+		config.WatermarkFile = config.Directory + ".watermark"
+		config.FileSystem = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileSyncData && filepath.Ext(operation.Path) == ".watermark" {
+				content, err := os.ReadFile(operation.Path)
+				synced.Store(operation.Path, content)
+				return err
+			}
+			return nil
+		}))
+	})
+	c.commitValues(1)
+	c.stopReplicas(c.listRunning()...)
+	hotDirectory, watermarkFile := filepath.Join(c.getDirectory(2), "hot"), c.getDirectory(2)+".watermark"
+	c.startReplica(1)
+	c.startReplica(2)
+	c.commitValues(1)
+	backup := filepath.Join(t.TempDir(), "hot")
+	require.NoError(t, os.CopyFS(backup, os.DirFS(hotDirectory)))
+	c.commitValues(1)
+	watermark, _ := synced.Load(watermarkFile)
+	c.stopReplicas(c.listRunning()...)
+
+	require.NoError(t, os.WriteFile(watermarkFile, watermark.([]byte), 0o600))
 	require.NoError(t, os.RemoveAll(hotDirectory))
 	require.NoError(t, os.Rename(backup, hotDirectory))
 	assert.True(t, c.startReplica(2).GetStatus().Recovering)

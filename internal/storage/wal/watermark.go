@@ -18,11 +18,11 @@ type watermark struct {
 	Inode     string // of the file's directory
 }
 
-// watermarkWriter keeps the watermark open, so that a write to it costs one system call.
+// watermarkWriter keeps the watermark open, so that a write to it needs no lookup of its path.
 type watermarkWriter struct {
 	updateMutex    sync.Mutex // serializes UpdateWatermark, and protects syncedSequence
 	syncedSequence uint64
-	// A change of the fields below needs both mutexes. Writes to file need mutex, which is never held during a sync.
+	// A change of the fields below needs both mutexes. Writes to file need mutex.
 	mutex     sync.Mutex
 	file      vfs.File // nil without Options.WatermarkFile
 	syncError error    // of the last UpdateWatermark
@@ -76,15 +76,16 @@ func (s *Store) removeUnusableWatermark(evidence watermarkEvidence) error {
 	return s.getWatermarkDirectory().removeFile(filepath.Base(s.options.WatermarkFile))
 }
 
-// WriteWatermark records the sequence of the last durable batch in Options.WatermarkFile, for UpdateWatermark to sync.
-// No batch may be acknowledged before it succeeds, which it does not while UpdateWatermark fails.
+// WriteWatermark durably records the sequence of the last durable batch in Options.WatermarkFile. No batch may be
+// acknowledged before it succeeds, which it does not while UpdateWatermark fails. It must follow the log's sync: a
+// watermark that is ahead of a torn write would look like a rollback.
 func (s *Store) WriteWatermark() error {
 	s.watermark.mutex.Lock()
 	defer s.watermark.mutex.Unlock()
 	if s.watermark.file == nil || s.watermark.syncError != nil {
 		return s.watermark.syncError
 	}
-	return s.writeWatermarkLocked(s.watermark.file)
+	return errors.Join(s.writeWatermarkLocked(s.watermark.file), s.watermark.file.SyncData())
 }
 
 func (s *Store) writeWatermarkLocked(file vfs.File) error {
@@ -98,7 +99,7 @@ func (s *Store) writeWatermarkLocked(file vfs.File) error {
 	return err
 }
 
-// UpdateWatermark durably records the sequence of the last durable batch in Options.WatermarkFile.
+// UpdateWatermark is WriteWatermark that also opens the file, or creates it again if it was deleted.
 func (s *Store) UpdateWatermark(ctx context.Context) error {
 	w := &s.watermark
 	w.updateMutex.Lock()
