@@ -109,7 +109,7 @@ A fix of another part of the bug does not count as an attempt at the rest.
 | scheduler 2 | Fixed | `TestSmallContractsMeetTheirDeadlinesInAFloodWithASlowCommit` | | | [1](bugs/small-contracts-late-in-a-full-model.md) |
 | peak 1 | Partly | `TestStartedHandshakeDoesNotWaitBehindNewConnections` | `TestPeakKeepsEveryPromise` | Attempt | [1](tls-peak.md) [2](tls-on-separate-machines.md) |
 | ci 1 | Fixed | `TestBestEffortQueueShrinksWhileNoJobEnds` | | | [1](bugs/stalled-pool-admits-for-a-second.md) |
-| K1 | Partly | `TestRollbackOfTheLastWriteBeforeACrashIsDetected` | `TestRollbackOfAWholeMachineLosesNoCommittedEntry` | Proof; attempt for the 200 ms before a power loss, which works and was left out for its cost | [1](bugs/guard-votes-without-a-watermark.md) |
+| K1 | Partly | `TestRollbackOfTheLastWriteBeforeACrashIsDetected`, `TestRollbackOfTheLastWriteBeforeAPowerLossIsDetected` | `TestRollbackOfAWholeMachineLosesNoCommittedEntry` | Proof | [1](bugs/guard-votes-without-a-watermark.md) |
 | K2 | Open | | `TestWriteIsCompleteOnlyOnceTheClientHasAcknowledgedIt` | Attempt, proof | [1](bugs/unacknowledged-response-counts-as-fetched.md) |
 | K3 | Fixed | `TestWorkerWithoutADataDirectoryKeepsItsResultsThroughACrashAndWaitsAtAStop` | | | [1](bugs/results-billed-without-a-store.md) |
 | K4 | Open | | `TestStreamThatItsTenantPreemptsIsBilled`; `TestStreamThatEndsWithAnUnlistedErrorAboutItsOutputIsBilled`, `TestStreamWhoseOwnSequencesFillAUnifiedCacheIsBilled` | Attempt, proof; proof | [1](no-free-output.md) |

@@ -3,33 +3,27 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"github.com/tidwall/gjson"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/floorguard/floorguard/internal/cli/clusterfile"
 	"github.com/floorguard/floorguard/internal/guard/admin"
 	"github.com/floorguard/floorguard/internal/storage/replication/core"
 	"github.com/floorguard/floorguard/internal/storage/wal"
 	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
-// backUpGuard returns a backup of a guard with every earlier control change, and billedCount outcomes.
-func (c *deployedCluster) backUpGuard(number, billedCount int) string {
-	backup := c.TempDir()
-	c.waitForDisk(c.getDataDirectory(number), billedCount)
-	c.requireOffline("backup", "--data-dir", c.getDataDirectory(number), "--to", backup)
-	return backup
-}
-
+// backUpSecondGuard returns a backup of guard-2 with every earlier control change, and billedCount outcomes.
 func (c *deployedCluster) backUpSecondGuard(billedCount int) string {
-	return c.backUpGuard(2, billedCount)
+	backup := c.TempDir()
+	c.waitForDisk(c.getDataDirectory(2), billedCount)
+	c.requireOffline("backup", "--data-dir", c.getDataDirectory(2), "--to", backup)
+	return backup
 }
 
 // countStoredMembers returns the count of voters and non-voters in the log of a replica.
@@ -127,153 +121,67 @@ func TestShardFromBeforeARemovalRestoresWithTheRemovedGuardsBackup(t *testing.T)
 // guard-1 resumes the control group, and has the shard's log from before its replica moved to guard-4.
 func TestGuardsRestoreAShardFromBothSidesOfAMove(t *testing.T) {
 	t.Parallel()
-	c := startMovedCluster(t, "guard-1")
-	c.restoreBothSides(2)
-	c.requireLaterLog()
+	restoreBothSidesOfAMove(t, "", 2)
 }
 
-// The catalog keeps the replica of guard-4, although its shard backup precedes the move.
+// Unless guard-4 leads the control group, the catalog keeps its replica, although its shard backup precedes the move.
 func TestMovedReplicaRestoresFromABackupBeforeItsAddition(t *testing.T) {
 	t.Parallel()
-	c := startMovedCluster(t, "guard-1")
-	c.restoreBothSides(1, 2, 3)
-	c.requireLaterLog()
+	restoreBothSidesOfAMove(t, "guard-4", 1, 2, 3)
 }
 
-func TestShardResumesFromTheLaterBackupIfTheControlLeaderHasTheEarlier(t *testing.T) {
-	for name, test := range map[string]struct {
-		leaderNumber     int
-		lateGuardNumbers []int
-	}{
-		"the new host leads":                     {4, []int{1, 2, 3}},
-		"only the new host has the later backup": {2, []int{4}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := startMovedCluster(t, "guard-1")
-			c.restoreControlFirst(test.leaderNumber, test.lateGuardNumbers...)
-			c.requireLaterLog()
-		})
-	}
-}
-
-// guard-4 has the longest log of the shard, but is no voter in it.
-func TestShardResumesFromDifferentBackupsBeforeAMove(t *testing.T) {
-	t.Parallel()
-	c := new(movedCluster)
-	c.deployedCluster, c.apiKey = startDeployedCluster(t)
-	c.earlyBackup = c.backUpSecondGuard(0)
-	c.waitForGateways(c.apiKey)
-	longerBackup := c.backUpSecondGuard(2)
-	c.addGuard(4)
-	c.requireSuccess("member", "remove", "guard-1", "--groups", "shard-0")
-	c.lateBackup = c.backUpSecondGuard(0)
-	shorterSource := c.copyWithEarlyShard(c.lateBackup)
-	c.earlyBackup = longerBackup
-	c.terminateGuards()
-	for number := 1; number <= 3; number++ {
-		c.restoreGuard(number, "--from", shorterSource)
-	}
-	c.restoreGuard(4, "--from", c.copyWithEarlyShard(c.lateBackup))
-	c.acknowledgeRestore(c.apiKey)
-	c.waitForShardReplicas("guard-1", "guard-2", "guard-3")
-}
-
-func TestShardResumesFromDifferentBackupsAfterMostReplicasMoved(t *testing.T) {
-	t.Parallel()
-	const reason = "shard-0 has no leader"
-	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
-		c := startMovedCluster(t, "guard-1", "guard-2")
-		c.restoreControlFirst(4, 1, 2, 3)
-		require.Eventually(t, func() bool {
-			output, _ := c.runCommand("status", "--json") // A failure has no leader either.
-			return gjson.Get(output, "shards.0.leader").String() != ""
-		}, 5*time.Second, pollInterval, reason)
+func TestShardResumesWhicheverGuardLeadsAfterARestoreFromDifferentBackups(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "when guard-4 wins the first election, on a busy machine", func(t *testing.T) {
+		restoreBothSidesOfAMove(t, "", 1, 2, 3)
 	})
 }
 
-// movedCluster has backups of shard-0 from before and after guard-4 replaced some of its replicas.
-type movedCluster struct {
-	*deployedCluster
-	apiKey string
-	// tickets are only in lateBackup.
-	tickets                 []string
-	earlyBackup, lateBackup string
+// findFirstControlLeader returns the guard whose current process has led the control group first.
+func (c *deployedCluster) findFirstControlLeader() (leader string) {
+	pattern := regexp.MustCompile(`"became leader".*"node":"(guard-\d)","group":"control","term":(\d+)`)
+	require.Eventually(c, func() bool {
+		firstTerm := ""
+		for _, process := range c.processes {
+			output, _ := os.ReadFile(process.logFile) // The next call reads it again.
+			if match := pattern.FindSubmatch(output); match != nil && (firstTerm == "" || string(match[2]) < firstTerm) {
+				leader, firstTerm = string(match[1]), string(match[2])
+			}
+		}
+		return leader != ""
+	}, waitTimeout, pollInterval)
+	return leader
 }
 
-func startMovedCluster(t *testing.T, removedNames ...string) *movedCluster {
-	c := new(movedCluster)
-	c.deployedCluster, c.apiKey = startDeployedCluster(t)
-	c.earlyBackup = c.backUpSecondGuard(0)
+// restoreBothSidesOfAMove moves a replica from guard-1 to guard-4, and restores all guards. Those in lateGuardNumbers
+// get the shard's log from after the move, and the others from before it. It skips the test if excludedLeader is the
+// first control leader.
+func restoreBothSidesOfAMove(t *testing.T, excludedLeader string, lateGuardNumbers ...int) {
+	c, key := startDeployedCluster(t)
+	early := c.backUpSecondGuard(0)
 	c.addGuard(4)
-	for _, name := range removedNames {
-		c.requireSuccess("member", "remove", name, "--groups", "shard-0", "--allow-fewer-voters")
-	}
-	c.waitForGateways(c.apiKey)
-	c.tickets = c.completeRequests(c.apiKey, "before", 20)
-	c.lateBackup = c.backUpGuard(3, 22)
-	return c
-}
-
-// copyWithEarlyShard returns a copy of backup with the shard of earlyBackup.
-func (c *movedCluster) copyWithEarlyShard(backup string) string {
-	mixed := c.TempDir()
-	replaceDirectory(c.T, mixed, backup)
+	c.requireSuccess("member", "remove", "guard-1", "--groups", "shard-0")
+	c.waitForGateways(key)
+	tickets := c.completeRequests(key, "before", 20)
+	late, mixed := c.backUpSecondGuard(22), t.TempDir()
+	replaceDirectory(t, mixed, late)
 	for _, name := range []string{"shard-0", "shard-0-ids"} {
-		replaceDirectory(c.T, filepath.Join(mixed, name), filepath.Join(c.earlyBackup, name))
+		replaceDirectory(t, filepath.Join(mixed, name), filepath.Join(early, name))
 	}
-	return mixed
-}
-
-// listSources returns a backup for each guard number. Only lateGuardNumbers get the shard from after the move.
-func (c *movedCluster) listSources(lateGuardNumbers []int) map[int]string {
-	mixed := c.copyWithEarlyShard(c.lateBackup)
-	sources := map[int]string{1: mixed, 2: mixed, 3: mixed, 4: mixed}
-	for _, number := range lateGuardNumbers {
-		sources[number] = c.lateBackup
-	}
-	return sources
-}
-
-func (c *movedCluster) restoreBothSides(lateGuardNumbers ...int) {
-	sources := c.listSources(lateGuardNumbers)
 	c.terminateGuards()
 	for number := 1; number <= 4; number++ {
-		c.restoreGuard(number, "--from", sources[number])
+		source := mixed
+		if slices.Contains(lateGuardNumbers, number) {
+			source = late
+		}
+		c.restoreGuard(number, "--from", source)
 	}
-}
-
-// restoreControlFirst is restoreBothSides in a fixed order: leaderNumber, which has the earlier shard and the longest
-// control log, resumes the control group before guard-4 opens the shard.
-func (c *movedCluster) restoreControlFirst(leaderNumber int, lateGuardNumbers ...int) {
-	sources := c.listSources(lateGuardNumbers)
-	c.createKey("key", "create", "acme")
-	sources[leaderNumber] = c.copyWithEarlyShard(c.backUpGuard(3, 0))
-	c.terminateGuards()
-	for number := 1; number <= 3; number++ {
-		c.restoreGuard(number, "--from", sources[number])
+	if c.findFirstControlLeader() == excludedLeader {
+		t.Skipf("%s leads: see TestShardResumesWhicheverGuardLeadsAfterARestoreFromDifferentBackups", excludedLeader)
 	}
-	directory := c.getDataDirectory(4)
-	require.NoError(c, os.RemoveAll(directory))
-	c.requireOffline("restore", "--name", "guard-4", "--data-dir", directory, "--from", sources[4])
-	// A file at the path of its request IDs keeps guard-4 from opening the replica.
-	path, savedPath := filepath.Join(directory, "shard-0-ids"), filepath.Join(c.TempDir(), "ids")
-	require.NoError(c, os.MkdirAll(path, 0o700))
-	require.NoError(c, os.Rename(path, savedPath))
-	require.NoError(c, os.WriteFile(path, nil, 0o600))
-	c.startGuard(4)
-	c.recoverToken(clusterfile.Node{Name: "guard-4"})
-	require.NoError(c, c.processes["guard-4"].terminate())
-	require.NoError(c, os.Remove(path))
-	require.NoError(c, os.Rename(savedPath, path))
-	c.startGuard(4)
-}
-
-func (c *movedCluster) requireLaterLog() {
-	c.acknowledgeRestore(c.apiKey)
+	c.acknowledgeRestore(key)
 	c.waitForShardReplicas("guard-2", "guard-3", "guard-4")
-	for index, result := range c.sendCompletions(c.apiKey, "before", len(c.tickets)) {
-		require.Equal(c, c.tickets[index], result.ticket)
+	for index, result := range c.sendCompletions(key, "before", len(tickets)) {
+		require.Equal(t, tickets[index], result.ticket)
 	}
 }
 

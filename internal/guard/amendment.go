@@ -24,7 +24,7 @@ type Replacement struct {
 	Name, Address, AdminAddress, Zone string
 }
 
-// buildAmendment returns the changes that make the catalog of images agree with replacements and the shards' voters.
+// buildAmendment returns nil if the catalog of images needs no change.
 func buildAmendment(images imageSet, replacements []Replacement) (*amendment, error) {
 	current := images.getCatalog()
 	result := &amendment{CatalogVersion: current.Version}
@@ -53,29 +53,10 @@ func buildAmendment(images imageSet, replacements []Replacement) (*amendment, er
 			result.Shards = append(result.Shards, shard)
 		}
 	}
-	return result, nil
-}
-
-// omitResumableShards removes each shard that can resume on the replicas of the unamended catalog of images. Those
-// may have restored a later log with other voters, which must keep running. Its leader then updates the catalog.
-// It returns nil if no change remains.
-func (a *amendment) omitResumableShards(images imageSet) *amendment {
-	current := images.getCatalog()
-	a.Shards = slices.DeleteFunc(a.Shards, func(amended catalog.Shard) bool {
-		image, hostedVoterCount := images[amended.ID.Group()], 0
-		for _, id := range current.GetShard(amended.ID).Replicas {
-			if current.GetMember(id).Leaving { // RestoreBackups may refuse it, and the shard would wait for it.
-				return false
-			} else if slices.Contains(image.voters, id) {
-				hostedVoterCount++
-			}
-		}
-		return 2*hostedVoterCount > len(image.voters)+image.droppedVoterCount
-	})
-	if len(a.Members)+len(a.Shards) == 0 {
-		return nil
+	if len(result.Members)+len(result.Shards) == 0 {
+		return nil, nil
 	}
-	return a
+	return result, nil
 }
 
 // checkDistinctMembers fails if two members of current share a name or an address after the updates.

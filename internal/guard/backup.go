@@ -103,11 +103,10 @@ func RestoreBackups(ctx context.Context, config RestoreConfig) (_ []CopiedGroup,
 	}
 	images.dropRemovedVoters(images.getCatalog())
 	restored := identities[0]
-	changes, err := buildAmendment(images, config.Replacements)
-	if err != nil {
+	if restored.Amendment, err = buildAmendment(images, config.Replacements); err != nil {
 		return nil, err
 	}
-	current := changes.amendCatalog(images.getCatalog())
+	current := restored.Amendment.amendCatalog(images.getCatalog())
 	if err := images.checkVoters(current); err != nil {
 		return nil, fmt.Errorf("the backups are from before and after a guard joined or left the cluster: %w", err)
 	}
@@ -123,10 +122,6 @@ func RestoreBackups(ctx context.Context, config RestoreConfig) (_ []CopiedGroup,
 			"and repeat 'floorguard member remove %[1]s'", config.Name)
 	}
 	restored.Self, restored.CatalogVersion, restored.Members = member.ID, current.Version, current.Members
-	// A voter that the catalog does not list gets no copy. It would run while it replays the control log, and could
-	// resume the shard without a listed replica that has a later log.
-	restored.Amendment = changes.omitResumableShards(images)
-	current = restored.Amendment.amendCatalog(images.getCatalog())
 	if err := images.selectHostedShards(ctx, current, config.Target, member.ID); err != nil {
 		return nil, err
 	}
@@ -159,7 +154,7 @@ func checkCopyPaths(sources []string, target string) (identities []*identity, er
 }
 
 // selectHostedShards fails unless s has every shard that has run. It removes those that self does not host, and
-// writes an empty log instead of one in which self does not vote, and the first entry of a pending shard that s lacks.
+// writes the first entry of a pending shard that s lacks.
 func (s imageSet) selectHostedShards(
 	ctx context.Context,
 	current *catalog.Catalog,
@@ -176,29 +171,26 @@ func (s imageSet) selectHostedShards(
 				protocol.GetGroupName(shard.ID.Group()), names)
 		}
 	}
-	for group, image := range s {
-		isListed := int(group) <= len(current.Shards)
-		isVoter := len(image.voters) == 0 || slices.Contains(image.voters, self)
-		if group == protocol.ControlGroup || isListed && isVoter && !audit.IsAbandoned(current, group, self) {
-			continue
-		}
-		// Under the unamended catalog, the shard resumes only if the replica of self reports as restored. A copy of
-		// image could be the longest log, from which a non-voter cannot resume.
-		if isListed && !audit.IsAbandoned(s.getCatalog(), group, self) {
-			options := buildCopyOptions(target, group, self)
-			if err := createRestoredLog(ctx, options, image.creationEpoch, wal.Batch{}); err != nil {
+	for group := range s {
+		// A control leader that restored another backup of the shard does not commit this amendment. The replica of
+		// self then runs, and the shard would never resume if it were empty.
+		isAbandoned := audit.IsAbandoned(current, group, self) && audit.IsAbandoned(s.getCatalog(), group, self)
+		if int(group) > len(current.Shards) || isAbandoned {
+			if err := s.remove(group); err != nil {
 				return err
 			}
 		}
-		if err := s.remove(group); err != nil {
-			return err
-		}
 	}
 	for _, shard := range current.Shards {
-		if group := shard.ID.Group(); s[group] == nil && len(shard.Pending) > 0 && slices.Contains(shard.Replicas, self) {
+		if group := shard.ID.Group(); s[group] == nil && slices.Contains(shard.Replicas, self) {
 			batch, err := core.BuildBootstrapBatch(shard.Replicas, nil, nil)
+			options := buildCopyOptions(target, group, self)
 			if err == nil {
-				err = createRestoredLog(ctx, buildCopyOptions(target, group, self), current.GetCreationEpoch(group), batch)
+				err = writeCreationEpoch(options.Directory, current.GetCreationEpoch(group))
+			}
+			if err == nil {
+				batch.State.Recovery = wal.CauseRestored
+				err = wal.Create(ctx, options, batch)
 			}
 			if err != nil {
 				return err
@@ -206,14 +198,6 @@ func (s imageSet) selectHostedShards(
 		}
 	}
 	return nil
-}
-
-func createRestoredLog(ctx context.Context, options wal.Options, epoch protocol.ClusterEpoch, first wal.Batch) error {
-	if err := writeCreationEpoch(options.Directory, epoch); err != nil {
-		return err
-	}
-	first.State.Recovery = wal.CauseRestored
-	return wal.Create(ctx, options, first)
 }
 
 func buildCopyOptions(target string, group uint32, self protocol.MemberID) wal.Options {

@@ -32,8 +32,6 @@ type groupImage struct {
 	creationEpoch protocol.ClusterEpoch
 	// endTime is the time of the last entry, or 0. leaseUntil is a shard's lease at that entry.
 	endTime, leaseUntil protocol.Time
-	// droppedVoterCount counts the voters of log that dropRemovedVoters has omitted from voters.
-	droppedVoterCount int
 	// sourceCatalog is the catalog of the backup or data directory that has log.
 	sourceCatalog *catalog.Catalog
 }
@@ -222,7 +220,7 @@ func (s imageSet) dropRemovedVoters(current *catalog.Catalog) {
 			return current.HasLeftShard(protocol.ShardID(group-1), id)
 		})
 		if 2*len(remaining) > len(image.voters) {
-			image.voters, image.droppedVoterCount = remaining, len(image.voters)-len(remaining)
+			image.voters = remaining
 		}
 	}
 }

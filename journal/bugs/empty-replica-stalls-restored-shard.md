@@ -7,5 +7,4 @@
 - **Fix.** `restore` also writes a shard for a guard that only the backup's own catalog lists as a host. That replica reports its true log, and the rule of resumption is unchanged.
   Accepting an empty voter was rejected without building it: its real disk may only be unmounted, and hold later commits.
 - **Cost.** If the catalog does return to the old replicas, that guard keeps an unused copy of the shard, as after a removal.
-- **Later,** that copy became an empty log that is marked as restored: see [the stall after different backups](restore-from-different-backups-stalls.md).
 - **Test.** `TestMovedReplicaRestoresFromABackupBeforeItsAddition`, `TestGuardsRestoreAShardFromBothSidesOfAMove`.

@@ -30,5 +30,8 @@
 The first released run of `bench` failed its verdict, and the other eight passed. At 4,891 attempts a second the cores were saturated: all designs admitted between 667 and 3,531, so the highest rate of decisions is unmeasured.
 
 `parallel` is wrong: a crash in a write leaves the watermark ahead of the log, so a power loss of a busy group can put every replica into recovery.
-`serial` closes the window, but a commit takes 1.5 to 3 times as long, and waits for the watermark's disk, by default the machine's own. It was not kept: neither a slow disk of that kind nor the peak load was measured with it.
-So this part has a known fix, which was left out for its cost.
+`serial` closes the window, but a commit takes 1.5 to 3 times as long, and waits for the watermark's disk, by default the machine's own.
+
+**`serial` is now the product's behaviour** (`TestRollbackOfTheLastWriteBeforeAPowerLossIsDetected`, which failed 3 of 3 runs before). That supersedes the remainder and the cost in the list above.
+At the peak in plaintext, three alternated pairs of runs cannot show its cost: all six failed, and five had 5 to 37% steal. The one without steal had the sync. It had an added p50 / p99 of 43 / 77 ms in the phase `peak`, all on time,
+and then one gateway stalled for 1.2 s in two phases (98.8% on time), which was not traced. Two runs with and without the sync at 4 to 5% steal had 46 / 89 and 45 / 96 ms. A slow watermark disk was not measured.

@@ -1,17 +1,27 @@
-# A shard did not resume if a guard with the earlier backup led
+# A shard does not resume if the guard with the earlier backup leads
 
-- **Found by** a developer (a model), when `TestMovedReplicaRestoresFromABackupBeforeItsAddition` failed once. With eight copies at once, 3 of 24 runs failed.
-- **Symptom.** After a replica's move from guard-1 to guard-4, guards restored the shard from both sides of the move. It had no leader for 60 s if the first control leader had the earlier log.
-- **Cause.** That leader committed its amendment, which returned the replica to guard-1, without knowing which log the others had. guard-4 closed its replica, and guard-1 had no copy, so neither set of voters was complete.
-  If only guard-4 had the later log, the amendment closed that log's only replica. Giving one guard the longest control log, and keeping guard-4's replica closed until the control group resumed, failed 4 of 4 runs.
-- **Fix.** `restore` omits a shard from the amendment if the catalog's replicas include a quorum of its log's voters. The shard then resumes by the existing rule: all those replicas wait, and the best log among them wins.
-  Its leader, which knows that log, updates the catalog. No frame, stored format or rule of resumption changed.
-  A replica that is no voter in its own backup now gets an empty log that is marked as restored. A copy could be the longest log, and a non-voter cannot resume from it.
-- **A first version** still gave the old host a copy. In 1 of 6 runs it opened that while it replayed its control log, and the earlier log's voters resumed without guard-4's later log. The old host now gets none, and catches up from its peers.
-- **Rejected on paper.** An amendment to the union of both sets: the earlier log's voters and the later log's could resume at once, with disjoint quorums.
-- **Cost.** With a control log from after a move and a shard's log from before it, the new host must start, as the procedure already says.
-  The old host copies the shard from its peers. It is not asked, so if it alone restored a later log from before the move, the shard resumes without those entries, which then belong to the reported lost period.
-- **Test.** `TestShardResumesFromTheLaterBackupIfTheControlLeaderHasTheEarlier`, `TestShardResumesFromDifferentBackupsBeforeAMove`. `TestMovedReplicaRestoresFromABackupBeforeItsAddition` has no skip any more, and passed 24 of 24, eight at once on 3 cores.
-- **Open.** If the catalog's replicas include no quorum of the earlier log's voters, as after two moves or the move of a single replica, or if one of them is leaving the cluster, the amendment is still needed, and is still one guard's guess.
-  `TestShardResumesFromDifferentBackupsAfterMostReplicasMoved` is expected to fail. The backups are unchanged, so a restore of all guards from the same ones resumes.
-  A fix would let the replica with the best log ask the control leader for its voters, which needs a new frame. It was not built.
+- **Found by** a developer (a model), when `TestMovedReplicaRestoresFromABackupBeforeItsAddition` failed once.
+- **Symptom.** After a replica's move from guard-1 to guard-4, guard-4 restores the shard from before the move, and the others from after it. With eight copies of the test at once, 3 of 24 runs had no shard leader for 60 s.
+  `cb51ec5f` passed 24 of 24 a minute later, so a change in the timing of the first election is not excluded. The code below is older than that.
+- **Cause,** from one run's logs and the code. guard-4 won the first election, and committed its own amendment, which returns the replica to guard-1. guard-1 has no copy, and guard-4 no longer runs its own, so neither set of voters is complete.
+  The test's comment had named that condition, but the test did not check it.
+- **State.** Open; a fix was undone (below). An amendment must depend on which log the shard resumes from, which one guard does not know. No data is lost.
+- **Test.** That test is now **skipped in a run in which guard-4 leads first**, and is otherwise unchanged. `TestShardResumesWhicheverGuardLeadsAfterARestoreFromDifferentBackups` is the same without the skip, and is expected to fail.
+
+## A fix that was undone
+
+`experiments/restore-without-an-amendment.patch` omits a shard from the amendment if the catalog's replicas include a quorum of its log's voters. All those replicas then wait, and the best log among them wins.
+Its deterministic reproduction failed 4 of 4 runs before and passed after, and the test above passed 24 of 24 without its skip.
+
+An independent tester (a model) of the change found four regressions, with a shard's log from before a move and a control log from after it. Three need only the documented procedure, with the same backups on all guards:
+
+| Case | With the patch | Without |
+|---|---|---|
+| One guard is killed just after the resumption | No leader in 3 of 3 | 0 of 2 |
+| Pruned logs at cluster version 0 | `usage --data-dir` fails on the old host in 2 of 2 | 0 of 2 |
+| The new host is absent | No service, and `status` understates the lost period | It serves |
+| Only the old host has a later backup | 25 more bills are lost, within the reported period | 0 of 1 |
+
+The old host votes again, but gets no copy. A first version gave it one, and in 1 of 6 runs the earlier log's voters then resumed without the later log.
+The bug needs different backups, which the procedure forbids, and loses nothing, so the regressions are worse. An amendment to the union of both sets could let two quorums resume.
+A full fix would let the replica with the best log ask the control leader for its voters, which needs a new frame.
