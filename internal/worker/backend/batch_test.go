@@ -13,6 +13,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/floorguard/floorguard/internal/net/protocol"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 	"github.com/floorguard/floorguard/internal/worker/core"
 )
 
@@ -187,6 +188,61 @@ func TestConformingBatchThatOneSlotServesInTimePreemptsNothing(t *testing.T) {
 	result, _ := f.waitForResult(f.submitRequest(protocol.EndpointEmbeddings, batchRequest))
 	require.True(t, result.Outcome.Billed, "%s", result.Body)
 	f.Update(func(_ protocol.Time, host *core.Host) { assert.Zero(t, host.Counters.Outcomes[protocol.CodePreempted]) })
+}
+
+// formatBatch returns an embeddings request with inputCount inputs of wordCount words each.
+func formatBatch(inputCount, wordCount int) string {
+	input := `"` + strings.Repeat("the ", wordCount) + `"`
+	return `{"input":[` + strings.Repeat(input+",", inputCount-1) + input + `]}`
+}
+
+// If each part takes probeTime, one slot serves the conforming batch in a fifth of its deadline.
+func TestLongInputsThatOneSlotServesInTimePreemptNothing(t *testing.T) {
+	const reason, bestEffortCount = "the estimate before the first part preempts best-effort batches", 4
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		var partCount atomic.Int64
+		release := make(chan struct{})
+		defer close(release)
+		f := startFixture(t, startEmbeddingsMock(t, release, &partCount), 8, time.Hour)
+		slowProfile := *f.backend.profile.Load()
+		slowProfile.probeTime = time.Minute
+		f.backend.profile.Store(&slowProfile)
+		submitBatch := func(body string) {
+			expectedCount := partCount.Load() + 1
+			f.submitRequest(protocol.EndpointEmbeddings, body)
+			f.waitUntil("the first part", func() bool { return partCount.Load() == expectedCount })
+		}
+		for range bestEffortCount {
+			submitBatch(formatBatch(2, 1))
+		}
+		f.priority, f.deadline = protocol.PriorityConforming, time.Hour
+		submitBatch(formatBatch(12, 500))
+		f.Update(func(protocol.Time, *core.Host) {
+			for c := range f.backend.calls {
+				assert.False(t, c.isCancelled, reason)
+			}
+		})
+	})
+}
+
+func TestPartsWidenOnAServerWhosePartTimeIsFixed(t *testing.T) {
+	const reason, inputCount, partTime = "every part has one input", 12, 40 * time.Millisecond
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		var partCount atomic.Int64
+		f := startFixture(t, startMock(t, func(writer http.ResponseWriter, request *http.Request) {
+			var rows []string
+			for index := range gjson.Get(readBody(request), "input").Array() {
+				rows = append(rows, fmt.Sprintf(`{"index":%d,"embedding":[1]}`, index))
+			}
+			partCount.Add(1)
+			time.Sleep(partTime)
+			writeFlushed(writer, `{"data":[`+strings.Join(rows, ",")+`]}`)
+		}, nil), 16, time.Second)
+		f.maxPromptDelay = 75 * time.Millisecond
+		result, _ := f.waitForResult(f.submitRequest(protocol.EndpointEmbeddings, formatBatch(inputCount, 800)))
+		require.True(t, result.Outcome.Billed, "%s", result.Body)
+		require.Less(t, partCount.Load(), int64(inputCount), reason)
+	})
 }
 
 func TestCancelledEmbeddingsFreeTheirSlotsAtTheEndOfAShortPart(t *testing.T) {

@@ -295,6 +295,17 @@ func TestStreamWhoseGatewayNeverReconnectsIsBilledBeforeItsTimeout(t *testing.T)
 	}
 }
 
+// The leader fails the ticket unbilled unless the outcome leaves the worker before the worker's pause.
+func TestStreamOfADeadGatewayIsBilledBeforeAShortPauseOfItsWorker(t *testing.T) {
+	const reason, margin, pause = "the outcome still waits for the closed session", time.Second, 300 * time.Millisecond
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		f := stopStreamWithClosedSession(t, margin, 300*time.Millisecond)
+		f.advanceTime(margin - pause)
+		require.Equal(t, protocol.JobFinished, f.StopReplies[len(f.StopReplies)-1].State, reason)
+		f.requireBilledTokens(t, 1)
+	})
+}
+
 func TestExecutorsStopDoesNotExtendTheWaitForASilentGateway(t *testing.T) {
 	const step = 5 * time.Millisecond
 	for _, timeLeft := range []time.Duration{120 * time.Millisecond, 480 * time.Millisecond, 1200 * time.Millisecond} {

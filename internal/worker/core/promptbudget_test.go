@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -139,6 +140,34 @@ func TestUnaryPromptThatOutlastsItsEstimateIsPreempted(t *testing.T) {
 		f.sendDispatch(2, withPreemption(time.Second), withPrompt(0), withDeadline(3*time.Second))
 		f.advanceTime(time.Second)
 		assert.Equal(t, []uint64{1}, f.cancelled, reason)
+	})
+}
+
+// With a CancelDelay above a quarter of the Deadline, the leader does not set Assignment.Preempt.
+func TestPromptDelaysNoContractWithASlowCancellation(t *testing.T) {
+	const reason, deadline = "a prompt of 1 s starts and is not preempted", 300 * time.Millisecond
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		f, unary := newFixture(core.NewDefaultLimits(), 8, deadline/3), withUnaryEndpoint(protocol.EndpointChatCompletions)
+		f.worker.SharesSteps = true
+		f.sendDispatch(1, withLentPrompt(time.Second), unary,
+			func(d *protocol.Dispatch) { d.Assignment.MaxPromptDelay = deadline / 4 })
+		f.sendDispatch(2, withDeadline(deadline), unary, func(d *protocol.Dispatch) { d.Size.MaxTokens = 1 })
+		f.advanceTime(deadline / 3)
+		assert.True(t, !slices.Contains(f.started, 1) || slices.Contains(f.cancelled, 1), reason)
+	})
+}
+
+func TestCachedUnaryPromptIsNotPreemptedDuringAConformingJobsOwnPrompt(t *testing.T) {
+	const reason, ownPromptTime = "a job that delays no other is preempted", 75 * time.Millisecond
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		f, unary := newBatchingFixture(), withUnaryEndpoint(protocol.EndpointChatCompletions)
+		f.sendDispatch(1, withLentPrompt(time.Second), unary,
+			func(d *protocol.Dispatch) { d.Assignment.CachedTokens = d.Size.PromptTokens })
+		f.advanceTime(100 * time.Millisecond)
+		f.sendDispatch(2, withPreemption(time.Second), withPrompt(ownPromptTime), withDeadline(500*time.Millisecond), unary,
+			func(d *protocol.Dispatch) { d.Size.MaxTokens = 1 })
+		f.advanceTime(ownPromptTime)
+		assert.Empty(t, f.cancelled, reason)
 	})
 }
 

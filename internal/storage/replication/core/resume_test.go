@@ -12,6 +12,7 @@ import (
 	"github.com/floorguard/floorguard/internal/net/protocol"
 	"github.com/floorguard/floorguard/internal/storage/replication/core"
 	"github.com/floorguard/floorguard/internal/storage/wal"
+	"github.com/floorguard/floorguard/internal/testing/knownbug"
 )
 
 // The voters return to one backup twice, over a lossy network. The non-voter keeps running with the lost
@@ -97,6 +98,59 @@ func TestRestoredGroupResumesWithoutAVoterOnlyIfAllHostsWait(t *testing.T) {
 		require.Equal(t, test.isResumed, s.machines[1].node.GetStatus().Recovery == wal.CauseNone, "%+v", test)
 		require.Equal(t, test.isResumed, s.getLeader() != nil, "%+v", test)
 	}
+}
+
+// changeMembership retries until a leader accepts the change, and then waits a second for its commit.
+func (s *simulator) changeMembership(change core.Change, id uint64) {
+	s.runUntil("a leader accepts the change", func() bool {
+		leader := s.getLeader()
+		if leader == nil {
+			return false
+		}
+		defer leader.finishStep()
+		return leader.node.ChangeMembership(s.now, change, id) == nil
+	})
+	s.runFor(time.Second)
+}
+
+// The group moves from members 1-3 to members 4-6. The former restore a backup from before the move.
+func TestBackupsFromBothSidesOfAFullMoveElectOneLeader(t *testing.T) {
+	const reason = "a former voter leads beside the current voters' leader"
+	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
+		s := newSimulator(t, 1, 3, 0, core.Tuning{})
+		s.waitForLeader()
+		formerVoters, backup := slices.Clone(s.machines), s.getLeader().disk.clone()
+		for _, former := range formerVoters {
+			added := s.addMachine()
+			added.start()
+			s.changeMembership(core.ChangeAddNonVoter, added.id)
+			s.changeMembership(core.ChangePromote, added.id)
+			s.changeMembership(core.ChangeRemove, former.id)
+		}
+		s.hosts = []uint64{4, 5, 6}
+		require.Equal(t, s.hosts, s.waitForLeader().node.GetStatus().Membership.Voters)
+		for _, m := range s.machines {
+			m.crash()
+		}
+		for _, m := range s.machines[len(formerVoters):] {
+			m.disk.state.Recovery = wal.CauseRestored
+			m.start()
+		}
+		s.waitForLeader()
+		s.runFor(time.Second)
+		for _, m := range formerVoters {
+			m.applyDelay = time.Hour // The simulator would otherwise fail at the first diverging entry.
+			m.disk = backup.clone()
+			m.disk.state.Recovery = wal.CauseRestored
+			m.start()
+		}
+		for range 300 {
+			s.runFor(10 * time.Millisecond)
+			for _, m := range formerVoters {
+				require.NotEqual(t, m.id, m.node.GetStatus().Leader, reason)
+			}
+		}
+	})
 }
 
 func TestRestoresInQuickSuccessionHaveDifferentEpochs(t *testing.T) {
