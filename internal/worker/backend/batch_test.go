@@ -196,7 +196,7 @@ func formatBatch(inputCount, wordCount int) string {
 	return `{"input":[` + strings.Repeat(input+",", inputCount-1) + input + `]}`
 }
 
-// If each part takes probeTime, one slot serves the conforming batch in a fifth of its deadline.
+// If each part takes probeTime, one slot serves the conforming batch in a third of its deadline.
 func TestLongInputsThatOneSlotServesInTimePreemptNothing(t *testing.T) {
 	const reason, bestEffortCount = "the estimate before the first part preempts best-effort batches", 4
 	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
@@ -216,7 +216,7 @@ func TestLongInputsThatOneSlotServesInTimePreemptNothing(t *testing.T) {
 			submitBatch(formatBatch(2, 1))
 		}
 		f.priority, f.deadline = protocol.PriorityConforming, time.Hour
-		submitBatch(formatBatch(12, 500))
+		submitBatch(formatBatch(20, 500))
 		f.Update(func(protocol.Time, *core.Host) {
 			for c := range f.backend.calls {
 				assert.False(t, c.isCancelled, reason)

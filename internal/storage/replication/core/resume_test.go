@@ -119,7 +119,11 @@ func TestBackupsFromBothSidesOfAFullMoveElectOneLeader(t *testing.T) {
 	knownbug.ExpectFailure(t, reason, func(t *testing.T) {
 		s := newSimulator(t, 1, 3, 0, core.Tuning{})
 		s.waitForLeader()
-		formerVoters, backup := slices.Clone(s.machines), s.getLeader().disk.clone()
+		s.runFor(100 * time.Millisecond)
+		formerVoters, backups := slices.Clone(s.machines), map[uint64]disk{}
+		for _, m := range formerVoters {
+			backups[m.id] = m.disk.clone()
+		}
 		for _, former := range formerVoters {
 			added := s.addMachine()
 			added.start()
@@ -140,7 +144,7 @@ func TestBackupsFromBothSidesOfAFullMoveElectOneLeader(t *testing.T) {
 		s.runFor(time.Second)
 		for _, m := range formerVoters {
 			m.applyDelay = time.Hour // The simulator would otherwise fail at the first diverging entry.
-			m.disk = backup.clone()
+			m.disk = backups[m.id]
 			m.disk.state.Recovery = wal.CauseRestored
 			m.start()
 		}
