@@ -37,7 +37,7 @@ The increase was not profiled. Its likely causes are the system call that tests 
 ## All fixes of 0.4.1
 
 `b0f72e4b` and `e9aa6281`, which has the final product code, alternately on an idle guest. Each run is `benchmarks/peak.sh 8 0`, then for the new build the same with `--tls`, and then a tester's script with 2,000 streams on one gateway core.
-Ranges are over the four phases at the peak. 0.4.0's generator has no null keys, so its [runs with TLS](tls-peak.md#old-and-new-at-full-size) are elsewhere.
+The summaries omit which rules failed. Ranges are over the four phases at the peak. 0.4.0's generator has no null keys, so its [runs with TLS](tls-peak.md#old-and-new-at-full-size) are elsewhere.
 
 | Build | Steal | Verdict; worst phase, % on time | Missed floors | Completed, thousands/s | Added p50; p99, ms | Gateway µs a request | Streams: first token, ms; gateway and worker µs a token |
 |---|---|---|---|---|---|---|---|
@@ -46,7 +46,7 @@ Ranges are over the four phases at the peak. 0.4.0's generator has no null keys,
 | Old | 0 to 1% | Pass | 0 | 171 to 180 | 29 to 32; 62 to 115 | 55 to 58 | 7; 4.7, 4.7 |
 | New | 1 to 8% | Fail; 94.5 | 0 | 124 to 174 | 43 to 55; 84 to 478 | 61 to 64 | 8; 4.4, 5.2 |
 | Old | 0 to 2% | Fail; 88.6 | 0 | 150 to 177 | 33 to 41; 80 to 439 | 57 to 60 | 7; 4.3, 4.9 |
-| New | 0% | Fail; 99.96, and a tenant or a rule below its bound | 0 | 159 to 177 | 38 to 44; 76 to 121 | 59 to 63 | 10; 4.7, 5.3 |
+| New | 0% | Fail; 99.96 | 0 | 159 to 177 | 38 to 44; 76 to 121 | 59 to 63 | 10; 4.7, 5.3 |
 | New, TLS | 1 to 3% | Fail; 97.8 | **23** | 100 to 116 | 45 to 49; 154 to 7,022 | 70 to 74 | |
 | New, TLS | 0% | Fail; 98.2 | 0 | 110 to 129 | 34 to 43; 106 to 380 | 67 to 69 | |
 | New, TLS | 0% | Fail; 98.9 | 0 | 113 to 133 | 35 to 42; 136 to 333 | 68 to 73 | |
