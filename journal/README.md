@@ -170,6 +170,7 @@ One file for each design decision: the problem, the options with their figures, 
 
 - [The state of every bug that was known in 0.4.0](bug-round-status.md)
 - [The independent check of 0.4.0](release-check.md)
+- [The last check of 0.4.1](last-check.md)
 - [The independent check](independent-check.md)
 - [The last check of recorded histories for 0.3.1](final-history-check.md)
 - [Review of assumptions about libraries and protocols](assumptions-review.md)

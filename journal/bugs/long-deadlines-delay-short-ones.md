@@ -27,3 +27,7 @@ Both rules now apply only once the shard's assured requests need half of the slo
 The conflict remains: a protected request that outlasts the shortest deadline makes that contract late if it takes its slot, and can be late itself if it does not. Only `apply` could end it, by selling less.
 Open on each side: a burst that needs over half of the slots, and one of requests that are not expected to be long. Those made 20 to 79 of 1,000 late just below the threshold, and 26 to 265 of 1,100 with a generous `max_tokens` after short outputs, on both builds.
 The README has their tests; the simulation does not show the case at the threshold. All seven scripts of the fixed cases passed once on the final rule.
+
+[The last check](../last-check.md) found two more, which 0.4.0 also has and the rule without the half had not. Each shard takes its own half, so bursts on two shards made 195 to 247 of 1,000 requests late.
+And half is lent even if an idle contract's share exceeds the other half; when it resumed, about 2,150 of its 3,150 were late. Their tests count slots, since the simulated load did not show the first.
+The code was frozen by then. Next to try: leave exactly the shares of the contracts with shorter deadlines, divided among the shards.

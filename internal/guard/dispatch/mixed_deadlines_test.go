@@ -100,3 +100,35 @@ func TestBurstOfUnexpectedlyLongJobsDelaysNoContractWithAShortDeadline(t *testin
 		assertLatencyFloor(t, s.run(), 1)
 	})
 }
+
+func TestLongBurstsOnTwoShardsLeaveTheShareOfAContractWithAShortDeadline(t *testing.T) {
+	const slotCount, share = 64, 16
+	knownbug.ExpectFailure(t, "is not less than or equal to", func(t *testing.T) {
+		s := newMixedDeadlinesScenario()
+		s.shards = 2
+		for shard := range protocol.ShardID(s.shards) {
+			s.addTenants(1, tenantSpec{floorRPS: 100, shard: shard, deadline: 10 * time.Second})
+		}
+		protectedSlots := 0
+		for shard := range protocol.ShardID(s.shards) {
+			scheduler := New(Config{Shard: shard})
+			scheduler.SetCatalog(testStart, s.buildCatalog())
+			completeJobs(scheduler)
+			for range 40 {
+				job := newWideJob(protocol.TenantID(2 + shard))
+				job.Features.Deadline, job.Features.Size.Sequences = 10*time.Second, 1
+				if scheduler.Submit(testStart, job); job.assignedAt != 0 && job.rank == rankProtected {
+					protectedSlots++
+				}
+			}
+		}
+		assert.LessOrEqual(t, protectedSlots, slotCount-share)
+	})
+}
+
+func TestLongBurstLeavesTheShareOfALargeContractWithAShortDeadline(t *testing.T) {
+	const slotCount, share, jobCount = 64, 46, 32
+	knownbug.ExpectFailure(t, "is not less than or equal to", func(t *testing.T) {
+		assert.LessOrEqual(t, jobCount-submitBesideAnIdleContract(1, jobCount, 1), slotCount-share)
+	})
+}
